@@ -49,7 +49,6 @@ public final class Polygon implements Area {
     private final int crowding;
     private final S2LatLngRect bound;
     private final Position centre;
-    private final boolean joined;
 
     // A race only computes the same immutable list twice.
     private @Nullable List<Span> covering;
@@ -60,10 +59,6 @@ public final class Polygon implements Area {
      * @throws IllegalArgumentException naming the cause, if it is invalid or too large
      */
     public Polygon(List<List<List<Position>>> parts) {
-        this(parts, new Rings(true));
-    }
-
-    private Polygon(List<List<List<Position>>> parts, Rings rings) {
         vertices = vertices(parts);
         if (parts.isEmpty() || vertices > MAX_VERTICES) {
             throw new IllegalArgumentException(
@@ -73,7 +68,7 @@ public final class Polygon implements Area {
         S2LatLngRect all = S2LatLngRect.empty();
         S2Point sum = S2Point.ORIGIN;
         for (int i = 0; i < parts.size(); i++) {
-            S2Polygon part = rings.polygon(parts.get(i), parts.size() == 1 ? "the polygon" : "polygon " + (i + 1));
+            S2Polygon part = Rings.polygon(parts.get(i), parts.size() == 1 ? "the polygon" : "polygon " + (i + 1));
             index.add(part.shape());
             all = all.union(part.getRectBound());
             sum = S2Point.add(sum, part.getCentroid());
@@ -85,7 +80,6 @@ public final class Polygon implements Area {
         }
         edges = EdgeTree.of(leaves);
         bound = all;
-        joined = rings.hasJoined();
         S2LatLng middle = new S2LatLng(sum);
         centre = new Position(middle.latDegrees(), middle.lngDegrees());
         encoded = encode(parts);
@@ -102,18 +96,15 @@ public final class Polygon implements Area {
                 .sum();
     }
 
-    /** The reverse of {@link #encoded} and {@link #isJoined}. Throws as the constructor does. */
-    public static Polygon decode(byte[] encoded, boolean joined) {
+    /** The reverse of {@link #encoded}. Throws as the constructor does. */
+    public static Polygon decode(byte[] encoded) {
         ByteBuffer bytes = ByteBuffer.wrap(encoded);
         try {
             if (encoded.length <= mostBytes(MAX_VERTICES)) {
-                return new Polygon(
-                        list(
-                                bytes,
-                                () -> list(
-                                        bytes,
-                                        () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble())))),
-                        new Rings(joined));
+                return new Polygon(list(
+                        bytes,
+                        () -> list(
+                                bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble())))));
             }
         } catch (BufferUnderflowException e) {
             throw new IllegalArgumentException("malformed polygon", e);
@@ -124,14 +115,6 @@ public final class Polygon implements Area {
     /** The parts as given, each list after its length. The array itself, not to be changed. */
     public byte[] encoded() {
         return encoded;
-    }
-
-    /**
-     * Whether a ring has been joined where it was cut at the antimeridian. Version 1 of the client protocol leaves the
-     * cut in, which gives other edges and perhaps the other side, so the rings alone do not say what is meant.
-     */
-    public boolean isJoined() {
-        return joined;
     }
 
     /** The most edges that the test of one position looks at: about ten, unless many long edges run close together. */

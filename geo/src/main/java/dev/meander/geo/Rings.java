@@ -20,25 +20,14 @@ final class Rings {
     /** 6 nm. Vertices this near count as one: the direction from one to the other is lost in rounding. */
     private static final double SAME = 1e-15;
 
-    private final boolean joinsCuts;
-    private boolean joined;
-
-    /** See {@link Polygon#isJoined}. Without {@code joinsCuts}, the antimeridian is a line like any other. */
-    Rings(boolean joinsCuts) {
-        this.joinsCuts = joinsCuts;
-    }
-
-    /** Whether joining a cut has changed any ring so far. */
-    boolean hasJoined() {
-        return joined;
-    }
+    private Rings() {}
 
     /** The first ring is the shell, and the others are holes. {@code where} names the polygon in messages. */
-    S2Polygon polygon(List<List<Position>> rings, String where) {
+    static S2Polygon polygon(List<List<Position>> rings, String where) {
         if (rings.isEmpty()) {
             throw new IllegalArgumentException(where + " has no ring");
         }
-        List<List<S2Point>> points = rings.stream().map(this::points).toList();
+        List<List<S2Point>> points = rings.stream().map(Rings::points).toList();
         List<S2Polygon> shapes = new ArrayList<>();
         for (int i = 0; i < rings.size(); i++) {
             String name = (i == 0 ? "the outer ring" : "hole " + i) + " of " + where;
@@ -90,14 +79,13 @@ final class Rings {
     }
 
     /** Whether it runs along both sides of a flat map. */
-    private boolean isCut(List<Position> ring) {
-        return joinsCuts
-                && ring.stream().anyMatch(vertex -> vertex.lon() == 180)
+    private static boolean isCut(List<Position> ring) {
+        return ring.stream().anyMatch(vertex -> vertex.lon() == 180)
                 && ring.stream().anyMatch(vertex -> vertex.lon() == -180);
     }
 
     /** The two sides of a cut get the same vertices. */
-    private List<S2Point> points(List<Position> ring) {
+    private static List<S2Point> points(List<Position> ring) {
         ring.forEach(vertex -> Geo.checkPosition(vertex.lat(), vertex.lon()));
         List<S2Point> points = distinct(ring.stream()
                 .map(vertex -> Geo.point(vertex.lat(), vertex.lon()))
@@ -105,14 +93,12 @@ final class Rings {
         if (!isCut(ring)) {
             return points;
         }
-        List<S2Point> matched = distinct(Junctions.insert(
+        return distinct(Junctions.insert(
                 points, points.stream().filter(Rings::isOnAntimeridian).toList()));
-        joined |= !matched.equals(points);
-        return matched;
     }
 
     /** A band round the globe falls into loops when its cut is taken out, and is the side on which the cut was. */
-    private S2Polygon shape(List<S2Point> ring, boolean cut, String name) {
+    private static S2Polygon shape(List<S2Point> ring, boolean cut, String name) {
         List<S2Loop> loops = new ArrayList<>();
         S2Point inside = null;
         ArrayDeque<List<S2Point>> parts = new ArrayDeque<>(List.of(ring));
@@ -123,7 +109,6 @@ final class Rings {
                 loops.add(loop(part, name));
                 continue;
             }
-            joined = true;
             inside = S2Point.normalize(S2Point.add(part.get(seam.there), part.get(seam.there + 1)));
             List<S2Point> rest = new ArrayList<>(part.subList(seam.back + 1, part.size()));
             rest.addAll(part.subList(0, seam.there + 1));

@@ -28,7 +28,7 @@ class PolygonTest {
             if (random.nextBoolean()) {
                 Collections.reverse(outer);
             }
-            Polygon polygon = Polygon.decode(of(outer, lift(centre, hole)).encoded(), false);
+            Polygon polygon = Polygon.decode(of(outer, lift(centre, hole)).encoded());
             SpanSet covering = new SpanSet(polygon.covering());
             for (int i = 0; i < 100; i++) {
                 double[] flat = {random.nextDouble(-size, size), random.nextDouble(-size, size)};
@@ -174,7 +174,7 @@ class PolygonTest {
         byte[] whole = of(SQUARE).encoded();
         for (int length = 0; length < whole.length; length++) {
             byte[] cut = Arrays.copyOf(whole, length);
-            assertThatIllegalArgumentException().isThrownBy(() -> Polygon.decode(cut, true));
+            assertThatIllegalArgumentException().isThrownBy(() -> Polygon.decode(cut));
         }
     }
 

@@ -15,13 +15,11 @@ import dev.meander.wire.WireBox;
 
 /** Between an area and the fields of a query that describe it. */
 public final class Areas {
-    private record Encoded(ByteString rings, boolean joined) {}
-
     /** Checking and indexing a polygon costs more than most searches, and each page of an answer sends it again. */
-    private static final Cache<Encoded, Polygon> POLYGONS = CacheBuilder.newBuilder()
+    private static final Cache<ByteString, Polygon> POLYGONS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(1 << 20)
-            .<Encoded, Polygon>weigher((encoded, polygon) -> 256 + encoded.rings.size())
+            .<ByteString, Polygon>weigher((encoded, polygon) -> 256 + encoded.size())
             .build();
 
     /** A polygon of up to this size, in any form, takes a few milliseconds to build at worst. */
@@ -44,14 +42,15 @@ public final class Areas {
                     .setEast(box.east()));
         }
         Polygon polygon = (Polygon) area;
+        // A server of 0.4.0 joins the cuts only if it is told to.
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
-                .setJoinCuts(polygon.isJoined());
+                .setJoinCuts(true);
     }
 
     /** False if {@link #read} would have to build a large polygon, which may take too long for a loop. */
     public static boolean isQuickToRead(QueryRequestOrBuilder request) {
         return request.getPolygon().size() <= SMALL_POLYGON_BYTES
-                || POLYGONS.getIfPresent(new Encoded(request.getPolygon(), request.getJoinCuts())) != null;
+                || POLYGONS.getIfPresent(request.getPolygon()) != null;
     }
 
     /** Throws {@link IllegalArgumentException} if the request has no valid area. */
@@ -59,7 +58,7 @@ public final class Areas {
         WireBox box = request.getBox();
         Area shape = switch (request.getShapeCase()) {
             case BOX -> new Box(box.getSouth(), box.getWest(), box.getNorth(), box.getEast());
-            case POLYGON -> polygon(request.getPolygon(), request.getJoinCuts());
+            case POLYGON -> polygon(request.getPolygon());
             case SHAPE_NOT_SET -> null;
         };
         if (shape != null && !request.hasRadiusM()) {
@@ -69,12 +68,12 @@ public final class Areas {
         return shape == null ? circle : new ClippedCircle(circle, shape);
     }
 
-    private static Polygon polygon(ByteString bytes, boolean joined) {
-        Polygon polygon = POLYGONS.getIfPresent(new Encoded(bytes, joined));
+    private static Polygon polygon(ByteString bytes) {
+        Polygon polygon = POLYGONS.getIfPresent(bytes);
         if (polygon == null) {
-            polygon = Polygon.decode(bytes.toByteArray(), joined);
+            polygon = Polygon.decode(bytes.toByteArray());
             // The request's own bytes would keep its whole frame.
-            POLYGONS.put(new Encoded(UnsafeByteOperations.unsafeWrap(polygon.encoded()), joined), polygon);
+            POLYGONS.put(UnsafeByteOperations.unsafeWrap(polygon.encoded()), polygon);
         }
         return polygon;
     }

@@ -20,7 +20,7 @@ public final class Relayed {
             if (reply.getRelayTo() == node) {
                 onReply.accept(reply);
             } else {
-                // A relay of an earlier release calls invalid what it does not pass on, though the request is sound.
+                // A relay of an earlier release calls a request with a newer field invalid, though it is sound.
                 Failure failure = reply.hasFailure() && reply.getFailure().getCode() != Failure.Code.INVALID
                         ? reply.getFailure()
                         : Wire.failure(Failure.Code.IN_DOUBT, relayAddress + " did not pass the request on");

@@ -2,7 +2,6 @@ package dev.meander.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.geo.Area;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Polygon;
@@ -16,45 +15,28 @@ import org.junit.jupiter.api.Test;
 /** A client covers an area and a server searches it, so both must build the same one, whatever their releases. */
 class AreasTest {
     @Test
-    void aWideBandFromAClientOfVersion1IsItsSmallerSide() {
+    void aWideBandIsTheSideThatItsCutIsOn() {
         List<Position> ring = parallel(-60, -150, 150);
         ring.addAll(List.of(new Position(-50, 180), new Position(40, 180)));
         ring.addAll(parallel(60, 150, -150));
         ring.addAll(List.of(new Position(45, -180), new Position(-45, -180)));
         QueryRequest.Builder request = request(ring);
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
-
-        Area old = Areas.read(asVersion1(request));
-        assertThat(old.contains(0, 0)).isFalse();
-        assertThat(old.contains(80, 0)).isTrue();
+        assertThat(Areas.read(request).contains(80, 0)).isFalse();
     }
 
     @Test
-    void aCapFromAClientOfVersion1KeepsTheEdgesOfItsCut() {
+    void aCapHasNoEdgesAlongItsCut() {
         List<Position> ring = parallel(30, -150, 150);
         ring.add(new Position(10, 180));
         ring.addAll(List.of(new Position(-90, 180), new Position(-90, -180), new Position(20, -180)));
         QueryRequest.Builder request = request(ring);
         Key onCut = new Key(Geo.cell(-70, 180), 0);
         assertThat(new SpanSet(Areas.read(request).covering()).contains(onCut)).isFalse();
-        assertThat(new SpanSet(Areas.read(asVersion1(request)).covering()).contains(onCut))
-                .isTrue();
-    }
-
-    @Test
-    void aShapeThatBothVersionsBuildAlikeNeedsNoNewField() {
-        List<Position> ring = parallel(-70, -180, 180);
-        ring.addAll(List.of(new Position(-90, 180), new Position(-90, -180)));
-        QueryRequest.Builder request = request(ring);
-        assertThat(request.build()).isEqualTo(asVersion1(request));
     }
 
     private static QueryRequest.Builder request(List<Position> ring) {
         return Areas.write(new Polygon(List.of(List.of(ring))), QueryRequest.newBuilder());
-    }
-
-    private static QueryRequest asVersion1(QueryRequest.Builder request) {
-        return QueryRequest.newBuilder().setPolygon(request.getPolygon()).build();
     }
 
     private static List<Position> parallel(double lat, int from, int to) {

@@ -8,8 +8,8 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RemoteClock;
-import dev.meander.protocol.Versions;
 import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
@@ -131,7 +131,7 @@ class RelayTest implements Loop, Network {
                 new Settings(Map.of()),
                 new VersionClock(this),
                 new Counters(),
-                new ClusterVersion(new Versions(1, 2), true, 1));
+                new ClusterVersion(Protocol.SERVERS.versions, true, 1));
         Caller caller = new Caller(
                 client,
                 9,

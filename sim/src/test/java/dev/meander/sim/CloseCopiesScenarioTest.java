@@ -13,7 +13,6 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,13 +36,6 @@ class CloseCopiesScenarioTest {
     void anItemIsAtOnePlaceAfterItsNextMove(long seed, int servers, String earlier) {
         stage = new Stage(seed, servers, Map.of());
         assertThat(placesAfterTheNextMove(earlier)).containsExactly(0, 0, 1);
-    }
-
-    @Test
-    void anItemIsAtOnePlaceUnderClusterVersionOne() {
-        stage = Stage.atVersion(1, 1, 6, Map.of());
-        List<Integer> places = placesAfterTheNextMove("ground");
-        KnownIssue.shows("places", () -> assertThat(places).as("places").containsExactly(0, 0, 1));
     }
 
     private List<Integer> placesAfterTheNextMove(String earlier) {

@@ -12,9 +12,7 @@ import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
-import dev.meander.server.config.Settings;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
@@ -166,19 +164,6 @@ class DropScenarioTest {
         assertThat(call(stage, AsyncClient::layers).join()).containsEntry("bikes", (long) BIKES);
     }
 
-    /** Servers of 0.3.0 ignore that a step only asks. */
-    @Test
-    void anOvertakenDropCutsNothingAmongServersOfTheLastRelease() {
-        Stage stage = new Stage(
-                1, 6, new Settings(Map.of()), machine -> machine.install(new Versions(1, 1), _ -> {}, (_, _) -> {}));
-        stage.cluster.network.setCensor(message -> message.hasDropStep()
-                ? message.toBuilder()
-                        .setDropStep(message.getDropStep().toBuilder().clearOnlyAsk())
-                        .build()
-                : message);
-        assertHeldUpStartDeletesNothing(stage);
-    }
-
     @Test
     void aDistantCallerIsNotOvertakenForEverByANearOne() {
         Stage stage = new Stage(1, 3, Map.of());
@@ -240,18 +225,6 @@ class DropScenarioTest {
                 .filteredOn(hit -> hit.item().layer().equals("bikes"))
                 .extracting(hit -> hit.item().id())
                 .containsExactly(spared.id());
-    }
-
-    /** There a home keeps no trace of a cut that it has forgotten, so it cannot tell a late drop from a repeat. */
-    @Test
-    void itReachesThatHomeAtClusterVersionOneToo() {
-        Stage stage = withDistantHome(Stage.atVersion(1, 1, 6, Map.of()));
-        loseSteps(stage, _ -> true);
-        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
-        patchAll(stage);
-        passRetention(stage);
-        loseSteps(stage, _ -> false);
-        assertEmptied(stage, true);
     }
 
     @Test
@@ -855,10 +828,7 @@ class DropScenarioTest {
 
     /** Some bikes have their home on servers that have no part in running the layer's drops. */
     private static Stage withDistantHome(long seed) {
-        return withDistantHome(new Stage(seed, 6, Map.of()));
-    }
-
-    private static Stage withDistantHome(Stage stage) {
+        Stage stage = new Stage(seed, 6, Map.of());
         stage.populate(BIKES);
         Key own = LayerNames.homeKey("bikes");
         List<Key> keys = IntStream.range(0, BIKES)

@@ -378,14 +378,10 @@ class ExpiryScenarioTest {
         stage.finish();
     }
 
-    /**
-     * As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. Under cluster
-     * version 1 the time leaps with them.
-     */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks(boolean timeLeaps) {
-        Stage stage = Stage.atVersion(timeLeaps ? 1 : 2, 1, 3, Map.of());
+    /** As when a laptop with a whole cluster on it sleeps: the leaders stay, and only their wall clocks go on. */
+    @Test
+    void aDeadlineCountsFromAfterAPauseThatStoppedTheClocks() {
+        Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 600);
         List<Runnable> resumes = stage.cluster.machines.stream()
                 .map(machine -> machine.computer.suspend())

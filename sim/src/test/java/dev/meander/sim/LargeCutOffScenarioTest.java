@@ -7,13 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Versions;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
-import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
@@ -36,8 +34,8 @@ class LargeCutOffScenarioTest {
     private List<Machine> others;
 
     /** There are ranges enough for every server to hold some. */
-    private void form(int version) {
-        stage = Stage.atVersion(version, 1, SERVERS, Map.of("merge.after-ms", "600000"));
+    private void form() {
+        stage = new Stage(1, SERVERS, Map.of("merge.after-ms", "600000"));
         theirs = stage.cluster.addClient(options -> options);
         others = new ArrayList<>(stage.cluster.machines);
         for (int lon = -175; lon < 180; lon += 10) {
@@ -53,7 +51,7 @@ class LargeCutOffScenarioTest {
 
     @Test
     void aThirdOfTheClusterThatWasOnlyCutOffServesNothingAfterARecovery() {
-        form(2);
+        form();
         List<Machine> island = new ArrayList<>(holders.subList(0, 2));
         island.addAll(others.subList(0, SERVERS / 3 - 2));
         cutOffAndRecover(island);
@@ -65,7 +63,7 @@ class LargeCutOffScenarioTest {
     /** They have saved the list of servers, but hear only of the ranges that they hold themselves. */
     @Test
     void aFewThatRestartWhileCutOffDoNotTakeTheHoldersThatTheyKnowForAll() {
-        form(2);
+        form();
         List<Machine> island = new ArrayList<>(holders);
         while (island.size() < SERVERS / 3) {
             List<Machine> neighbours = stage.cluster.ranges(Span.ALL).stream()
@@ -89,7 +87,7 @@ class LargeCutOffScenarioTest {
 
     @Test
     void aZoneThatFallsSilentStopsNoRange() {
-        form(2);
+        form();
         Key key = Stage.key(bike(0), PARIS);
         stage.lead(key, holders.getFirst());
         String zone = holders.getLast().host().self().getZone();
@@ -102,7 +100,7 @@ class LargeCutOffScenarioTest {
     /** The others fall silent at once, so no link says that it has closed. */
     @Test
     void littleMoreThanHalfOfTheClusterGoesOnWithoutABreak() {
-        form(2);
+        form();
         Machine leader = holders.getFirst();
         Key key = Stage.key(bike(0), PARIS);
         stage.lead(key, leader);
@@ -111,31 +109,6 @@ class LargeCutOffScenarioTest {
                 stage.cluster.holders(stage.cluster.rangeOf(bike(0).stored().homeKey())));
         others.subList(0, SERVERS / 2 - 3).forEach(Machine::pause);
         assertLedThroughout(key);
-    }
-
-    /** Until then eight servers were enough, and none has had word of the rest. */
-    @Test
-    void anUpgradeStopsNoRange() {
-        form(1);
-        for (Machine machine : stage.cluster.machines) {
-            machine.stop(false);
-            machine.install(new Versions(1, 2), _ -> {}, (_, _) -> {});
-        }
-        stage.cluster.machines.forEach(Machine::start);
-        stage.rest();
-        Key key = Stage.key(bike(0), PARIS);
-        holders = stage.cluster.holders(stage.cluster.rangeOf(key));
-        stage.lead(key, holders.getFirst());
-
-        for (int poll = 1; poll <= 16; poll++) {
-            stage.world.after(poll * 250L * MILLIS, () -> {
-                var _ = stage.client.client.control(Rollout.UPGRADE);
-            });
-        }
-        assertLedThroughout(key);
-        var status = stage.client.client.status();
-        stage.cluster.await("a status", 11, status::isDone);
-        assertThat(status.join().getClusterVersion()).isEqualTo(2);
     }
 
     private void cutOffAndRecover(List<Machine> island) {

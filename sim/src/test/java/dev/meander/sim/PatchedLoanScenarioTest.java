@@ -14,21 +14,18 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** The only current disk has lost its ground's rows, and has patches of them in its log. An old copy lends its rows. */
 class PatchedLoanScenarioTest {
     private Stage stage;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aPatchChangesOnlyTheVersionThatItWasMeantFor(int version) {
-        stage = Stage.atVersion(version, 1, 3, Map.of("checkpoint.ms", "5000"));
+    @Test
+    void aPatchChangesOnlyTheVersionThatItWasMeantFor() {
+        stage = new Stage(1, 3, Map.of("checkpoint.ms", "5000"));
         List<Machine> machines = stage.cluster.machines;
         put(0, "alice");
         put(1, "alice");
@@ -51,26 +48,16 @@ class PatchedLoanScenarioTest {
 
         List<ItemName> setBack = findings.setBack().first();
         Map<String, Object> patched = Map.of("owner", "alice", "paid", true);
-        // A patch that names no base cannot tell the first item's row, which is too old, from the second's.
-        Map<String, Object> first = fields(0);
-        Runnable hadThatState = () -> assertThat(first).as("fields").isEqualTo(Map.of("owner", "alice"));
-        if (version == 1) {
-            KnownIssue.shows("paid", hadThatState::run);
-        } else {
-            hadThatState.run();
-        }
+        assertThat(fields(0)).isEqualTo(Map.of("owner", "alice"));
         assertThat(fields(1)).isEqualTo(patched);
         assertThat(fields(2)).isEqualTo(Map.of("owner", "carol", "paid", true));
-        assertThat(setBack)
-                .containsExactlyInAnyOrderElementsOf(
-                        version == 1 ? List.of(bike(0).stored(), bike(1).stored()) : List.of(bike(0).stored()));
+        assertThat(setBack).containsExactly(bike(0).stored());
     }
 
     /** The last copy shows older rows, and has lost the homes too. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aDeleteAfterAPatchOfAnOlderRowHoldsAndThePatchIsListed(int version) {
-        stage = Stage.atVersion(version, 1, 3, Map.of("checkpoint.ms", "5000"));
+    @Test
+    void aDeleteAfterAPatchOfAnOlderRowHoldsAndThePatchIsListed() {
+        stage = new Stage(1, 3, Map.of("checkpoint.ms", "5000"));
         List<Machine> machines = stage.cluster.machines;
         Machine last = machines.get(2);
         List.of(0, 1).forEach(number -> put(number, "alice"));
@@ -94,7 +81,7 @@ class PatchedLoanScenarioTest {
         assertThat(await(stage.client.client.search(Search.circle(45, 7, 1_000_000)))
                         .hits())
                 .extracting(hit -> hit.item().id() + " " + hit.item().lat())
-                .containsExactly(version == 1 ? "b1 41.9" : "b1 48.85");
+                .containsExactly("b1 48.85");
         assertThat(findings.setBack().first()).containsExactly(bike(1).stored());
     }
 

@@ -170,11 +170,13 @@ class RebalancingScenarioTest {
 
     /** With leaders alone reading, the merged range's writes wait for nobody who could still answer for the old one. */
     @ParameterizedTest
-    // Under cluster version 1 no witness stands behind the rule.
-    @CsvSource({"1, 1", "2, 1", "3, 1", "1, 2", "2, 2", "3, 2"})
-    void aFrozenRangeThatMissesItsMergeDoesNotAnswer(long seed, int version) {
-        Stage stage = Stage.atVersion(
-                version, seed, 3, Map.of("reads.followers", "0", "lease.ms", "8000", "merge.after-ms", "600000"));
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void aFrozenRangeThatMissesItsMergeDoesNotAnswer(long seed, boolean witnesses) {
+        Stage stage =
+                new Stage(seed, 3, Map.of("reads.followers", "0", "lease.ms", "8000", "merge.after-ms", "600000"));
+        if (!witnesses) {
+            stage.cluster.network.setCensor(Stage::withoutWitnesses);
+        }
         Point place = WEST.cell() < EAST.cell() ? EAST : WEST;
         Key border = new Key((WEST.cell() + EAST.cell()) / 2, 0);
         stage.split(border);

@@ -57,17 +57,9 @@ class RetentionScenarioTest {
         stage.finish();
     }
 
+    /** The map of a client may still have the longer one. */
     @Test
-    void aLowerSettingWaitsForTheUpgrade() {
-        stage = Stage.atVersion(1, 1, 3, Map.of("notes.retention-ms", "3000"));
-        restartWith(1000);
-        stage.world.runFor(10 * SECONDS);
-        assertThat(retentions()).containsOnly(3000);
-    }
-
-    /** A client of 0.3.0 knows only the retention in its map, and takes a floor of 0 for a replica that is behind. */
-    @Test
-    void aNoteThatIsForgottenSoonerIsNotShownAsLongGoneToAnOldClient() {
+    void aNoteThatIsForgottenSoonerComesWithTheLowerRetention() {
         restartWith(1000);
         Point first = stage.town.place();
         stage.put(bike(0), first);
@@ -83,8 +75,7 @@ class RetentionScenarioTest {
 
         Fetched forgotten = fetch(left);
         assertThat(forgotten.getContentCase()).isEqualTo(Fetched.ContentCase.CONTENT_NOT_SET);
-        assertThat(forgotten.getFloor()).isZero();
-        assertThat(forgotten.getLoweredFloor()).isPositive();
+        assertThat(forgotten.getFloor()).isPositive();
         assertThat(forgotten.getLoweredRetentionMs()).isEqualTo(1000);
     }
 

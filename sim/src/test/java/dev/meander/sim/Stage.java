@@ -12,6 +12,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.RestCheck;
+import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
@@ -20,6 +21,7 @@ import dev.meander.sim.load.Town;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import java.util.Iterator;
@@ -61,7 +63,7 @@ final class Stage {
                 seed,
                 servers,
                 new Settings(settings),
-                machine -> machine.install(new Versions(1, version), _ -> {}, (_, _) -> {}));
+                machine -> machine.install(new Versions(Rollout.NEW.oldest(), version), _ -> {}, (_, _) -> {}));
     }
 
     /** With one letter for each server's zone. */
@@ -76,6 +78,11 @@ final class Stage {
 
     static Key key(Name name, Point place) {
         return name.stored().groundKey(place.cell());
+    }
+
+    /** Has clients take a lease on its holder's word, so that no witness hides the loss of another rule. */
+    static Message withoutWitnesses(Message message) {
+        return message.toBuilder().clearLease().clearNewLease().build();
     }
 
     void rest() {

@@ -32,13 +32,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole machines are paused with their clocks stopped. The history checks every answer at the end of each run. */
@@ -48,26 +45,19 @@ class SuspendScenarioTest {
     private static final Question AT_PARIS = Question.search(new Area.Circle(PARIS, 1));
 
     @ParameterizedTest
-    @MethodSource("seedsAndVersions")
-    void aServerThatWakesUpDoesNotTrustItsLease(long seed, int version) {
-        staleServer(seed, version, false);
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aServerThatWakesUpDoesNotTrustItsLease(long seed) {
+        staleServer(seed, false);
     }
 
     @ParameterizedTest
-    @MethodSource("seedsAndVersions")
-    void norForAGatewayThatSleptWithIt(long seed, int version) {
-        staleServer(seed, version, true);
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void norForAGatewayThatSleptWithIt(long seed) {
+        staleServer(seed, true);
     }
 
-    /** Under cluster version 1 there are no witnesses, and only the client's and the server's clocks check each other. */
-    static Stream<Arguments> seedsAndVersions() {
-        return LongStream.rangeClosed(1, 6)
-                .boxed()
-                .flatMap(seed -> Stream.of(Arguments.of(seed, 1), Arguments.of(seed, 2)));
-    }
-
-    private static void staleServer(long seed, int version, boolean beside) {
-        Stage stage = Stage.atVersion(version, seed, 3, Map.of());
+    private static void staleServer(long seed, boolean beside) {
+        Stage stage = new Stage(seed, 3, Map.of());
         Machine sleeper = stage.cluster.machines.get((int) (seed % 3));
         SimClient reader = stage.cluster.addClient(options -> options, beside ? sleeper : null);
         stage.put(bike(0), stage.town.place());
@@ -563,26 +553,21 @@ class SuspendScenarioTest {
 
     /** The query is sent before the pause and read after it, when the server has learned of only half of a move. */
     @ParameterizedTest
-    @MethodSource("seedsAndVersions")
-    void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed, int version) {
-        readAcrossAPause(seed, version, false);
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed) {
+        readAcrossAPause(seed, false);
     }
 
-    /** The server finds that out by itself, so it holds for a client of 0.3.0 too. */
+    /** The server finds that out by itself, with no witness. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void norIfTheClientSleptToo(long seed) {
-        readAcrossAPause(seed, 2, true);
+        readAcrossAPause(seed, true);
     }
 
-    private static void readAcrossAPause(long seed, int version, boolean oldClientSleeps) {
-        Stage stage = Stage.atVersion(version, seed, 3, Map.of("merge.after-ms", "600000"));
-        // As if the servers or the client were of 0.3.0.
-        UnaryOperator<Message> usual = message -> version == 1
-                ? message.toBuilder().clearCausalNanos().build()
-                : oldClientSleeps
-                        ? message.toBuilder().clearLease().clearNewLease().build()
-                        : message;
+    private static void readAcrossAPause(long seed, boolean clientSleeps) {
+        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
+        UnaryOperator<Message> usual = clientSleeps ? Stage::withoutWitnesses : UnaryOperator.identity();
         stage.cluster.network.setCensor(usual::apply);
         List<Point> places = sortedPlaces(stage);
         Key to = Stage.key(bike(0), places.getLast());
@@ -604,7 +589,7 @@ class SuspendScenarioTest {
         List<Result> results = new ArrayList<>();
         reader.read(town, Pace.EAGER, results::add);
         stage.world.runFor(MILLIS);
-        Runnable resume = oldClientSleeps ? suspend(sleeper.computer, reader.computer) : suspend(sleeper.computer);
+        Runnable resume = clientSleeps ? suspend(sleeper.computer, reader.computer) : suspend(sleeper.computer);
         long behind = stage.cluster.rangeOf(to).getId();
         long node = sleeper.host().self().getId();
         stage.cluster.network.setCensor(message -> message.getPeer().getTo() != node
@@ -644,19 +629,19 @@ class SuspendScenarioTest {
 
     /** An item leaves ground that is yet to be read for ground that has been, while the reader's clock stands still. */
     @ParameterizedTest
-    @MethodSource("seedsAndVersions")
-    void aStreamThatSleptStillFindsWhatMoved(long seed, int version) {
-        assertThat(sleepInStream(seed, version, 3 * SECONDS).hits()).hasSize(60);
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aStreamThatSleptStillFindsWhatMoved(long seed) {
+        assertThat(sleepInStream(seed, 3 * SECONDS).hits()).hasSize(60);
     }
 
     @ParameterizedTest
-    @MethodSource("seedsAndVersions")
-    void aStreamThatSleptPastTheNotesFails(long seed, int version) {
-        assertThat(sleepInStream(seed, version, 40 * SECONDS).error()).hasMessageContaining("for longer than");
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aStreamThatSleptPastTheNotesFails(long seed) {
+        assertThat(sleepInStream(seed, 40 * SECONDS).error()).hasMessageContaining("for longer than");
     }
 
-    private static Result sleepInStream(long seed, int version, long sleepNanos) {
-        Stage stage = Stage.atVersion(version, seed, 3, Map.of());
+    private static Result sleepInStream(long seed, long sleepNanos) {
+        Stage stage = new Stage(seed, 3, Map.of());
         List<Point> places = sortedPlaces(stage);
         for (int i = 0; i < places.size(); i++) {
             stage.put(bike(i), places.get(i));

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import dev.meander.client.ErrorCode;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Versions;
@@ -19,7 +18,6 @@ import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.sim.cluster.ReleasedFields;
 import dev.meander.sim.cluster.RestCheck;
 import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
@@ -33,7 +31,6 @@ import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
-import dev.meander.wire.Message;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
@@ -274,30 +271,6 @@ class UpgradeScenarioTest {
         dead.start();
         world.runFor(10 * SECONDS);
         assertThat(refusals).hasSize(1);
-    }
-
-    /** With {@code sentAnyway}, the client last heard a server before the cluster was restored to its old version. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aWriteAfterOneInDoubtHasNothingThatTheLastReleaseLacks(boolean sentAnyway) {
-        formAndRoll();
-        write();
-        Edit edit = Edit.put(Stage.bike(0), PLACE);
-        client.onFailure(_ -> {});
-        cluster.network.setCensor(message ->
-                message.hasWriteReply() ? message.toBuilder().setCall(-1).build() : message);
-        assertThat(client.writeNow(edit).error()).hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
-        cluster.network.setCensor(message -> {
-            Message.Builder changed = message.toBuilder();
-            if (sentAnyway && message.hasWrite()) {
-                changed.getWriteBuilder().getWritesBuilder(0).setOutranksDoubt(true);
-            }
-            return changed.build();
-        });
-        var _ = cluster.network.tap(
-                (from, _, message) -> ReleasedFields.check(message, !sentAnyway && from == client.computer));
-
-        assertThat(client.writeNow(edit).error()).isNull();
     }
 
     private void form(long seed, int servers, int zones, Map<String, String> settings) {

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * the reader looks at that first. So a build that is too old stops before it has read anything that it would get wrong.
  */
 public final class ClusterVersion {
-    /** Of folders that were written before there were cluster versions. */
-    private static final int FIRST = 1;
-
     /** This build cannot run on the folder. Nothing in it has been changed. */
     public static final class UnfitBuildException extends IllegalArgumentException {
         UnfitBuildException(String message) {
@@ -27,10 +24,14 @@ public final class ClusterVersion {
     private volatile int current;
     private int saved;
 
-    /** {@code saved} is the folder's version, which counts only if the folder is in a cluster. */
+    /**
+     * {@code saved} is the folder's version, which counts only if the folder is in a cluster. A folder of a version that
+     * this build no longer speaks is raised to the oldest that it does, since what any release has saved stays readable.
+     * That needs no check of the other servers: one that lacks the raised version can open no link to this one.
+     */
     public ClusterVersion(Versions known, boolean inCluster, int saved) {
         this.known = known;
-        current = inCluster ? Math.max(FIRST, saved) : known.oldest();
+        current = Math.max(known.oldest(), inCluster ? saved : 0);
         String unfit = whyUnfit(known, "this data folder", current);
         if (unfit != null) {
             throw new UnfitBuildException(unfit);

@@ -170,8 +170,7 @@ final class Controller {
             reply.accept(answered(ControlReply.newBuilder()
                     .setDrain(DrainReply.newBuilder()
                             .setReplicasLeft(replicasOn(server))
-                            // The client sends it back, which a server of 0.3.0 would refuse.
-                            .setRevision(host.version().current() > 1 ? server.getRevision() : 0)
+                            .setRevision(server.getRevision())
                             .setDone(request.getCancel() || isDrained(server)))));
             return;
         }

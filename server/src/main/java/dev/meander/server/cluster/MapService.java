@@ -39,7 +39,6 @@ public final class MapService {
         List<Server> changed = clients.isEmpty() ? List.of() : host.map().serversSince(toldPosition);
         toldPosition = host.map().position();
         if (!changed.isEmpty()) {
-            // It has no call number, so a client of 0.3.0 ignores it.
             Message news = Message.newBuilder()
                     .setCluster(host.cluster())
                     .setMapReply(MapReply.newBuilder().addAllServers(changed))

@@ -25,9 +25,6 @@ final class Roster {
     /** Leaves room below for the revisions that a server gives itself when it moves. */
     private static final long REVISION_STEP = 1 << 16;
 
-    /** The cluster version from which {@link Server#getDrained} is logged. */
-    private static final int REMEMBERS_DRAINS = 2;
-
     private record Proposal(Server server, long nanos) {}
 
     /** A server's last report to this leader. Before the first, the setup is empty. */
@@ -432,8 +429,7 @@ final class Roster {
             revision = Math.max(revision, last.server.getRevision());
         }
         Server listed = get(server.getId());
-        server.setDrained(host.version().current() >= REMEMBERS_DRAINS
-                && !holdsItsName(server.build())
+        server.setDrained(!holdsItsName(server.build())
                 && listed != null
                 && (listed.getState() == Server.State.DRAINING || listed.getDrained()));
         Server next = server.setRevision((revision / REVISION_STEP + 1) * REVISION_STEP)

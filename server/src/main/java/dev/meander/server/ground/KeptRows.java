@@ -18,9 +18,6 @@ import java.util.Set;
  * marked, under a name that no item can have: the bytes 0 and 255, the note's version, and the item's name.
  */
 public final class KeptRows {
-    /** The cluster version that has them. */
-    public static final int SINCE_VERSION = 2;
-
     /** Smaller rows cannot pile up at one key, and are not worth a search of the notes. */
     private static final int LARGE_BYTES = 1 << 10;
 

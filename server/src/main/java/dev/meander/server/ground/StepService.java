@@ -152,7 +152,7 @@ public final class StepService {
             answer(replica, calls, StepReply.newBuilder());
             return;
         }
-        all.setKeepDeparted(services.version().current() >= KeptRows.SINCE_VERSION);
+        all.setKeepDeparted(true);
         Entry entry = new Entry(replica, calls);
         if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
             entry.lost();

@@ -38,9 +38,6 @@ final class GroundCaller {
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
 
-    /** The cluster version from which steps say how far their homes' disks have got. */
-    private static final int NAMES_DISKS = 2;
-
     interface Sender {
         /** A step that nobody waits for is dropped. */
         boolean isWaiting();
@@ -224,9 +221,7 @@ final class GroundCaller {
     }
 
     void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
-        if (services.version().current() >= NAMES_DISKS) {
-            request.addAllDisks(replicas.rollback.progressOf(homesOf(request.getStepsList())));
-        }
+        request.addAllDisks(replicas.rollback.progressOf(homesOf(request.getStepsList())));
         Consumer<Message> heard = reply -> {
             replicas.rollback.hear(reply.getStepReply().getDisksList());
             onReply.accept(reply);

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers what the turns of one home have to log into entries, and hands each its decision. */
 final class HomeLog {
-    /** The cluster version from which a patch names the version that it changes. */
-    private static final int NAMES_BASES = 2;
-
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final long QUIET_NANOS = 1_000_000_000L;
 
@@ -143,7 +140,7 @@ final class HomeLog {
         done.clear();
         again.forEach(turn -> batch.addAgain(turn.place()));
         batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
-        batch.setNamesBases(home.services.version().current() >= NAMES_BASES);
+        batch.setNamesBases(true);
         for (Turn turn : writes) {
             batch.addWrites(turn.propose()).addCells(turn.cell);
             if (!turn.write().getBackground()) {

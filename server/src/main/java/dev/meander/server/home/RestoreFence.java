@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <em>ends</em> it, and the home never again takes a write of that number, however late it comes.
  */
 public final class RestoreFence {
-    /** The cluster version that has {@code Write.restore} and {@code DropStep.ends_restore}. */
-    private static final int SINCE = 2;
-
     private static final Failure CLOSED = Wire.failure(
             Failure.Code.UNAVAILABLE,
             "in_restore",
@@ -41,16 +38,13 @@ public final class RestoreFence {
 
     /** Whether the cuts of a drop of this layer, made now, must end a restore. */
     public static boolean isEndedByDrop(String layer, Services services) {
-        return layer.equals(LayerNames.RESTORE) && services.version().current() >= SINCE;
+        return layer.equals(LayerNames.RESTORE);
     }
 
     /** Why the write must not be logged, or null. */
     static @Nullable Failure whyNotLogged(Write write, Services services) {
         if (write.getRestore() == 0) {
             return null;
-        }
-        if (services.version().current() < SINCE) {
-            return Wire.failure(Failure.Code.UNAVAILABLE, "a restore needs `meander upgrade` first");
         }
         return write.getRestore() > 0 && services.clock().admitsVersion(write.getRestore())
                 ? null

@@ -5,7 +5,6 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
-import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Member;
 import dev.meander.wire.Members;
 import dev.meander.wire.Presence;
@@ -30,7 +29,7 @@ import java.util.stream.Stream;
  * failed to reach a whole quorum.
  */
 public final class MembershipLease {
-    /** About as many as a server is in touch with anyway. They are a quorum at a cluster version without gossip. */
+    /** About as many as a server is in touch with anyway. */
     public static final int IN_TOUCH = 8;
 
     /** Up to this many servers, a range's own majority is a quorum: the loss of two must not stop other ground. */
@@ -43,14 +42,10 @@ public final class MembershipLease {
 
     private static final int WHOLE_WRITE_TERMS = 3;
 
-    /** The cluster version that has {@link Presence}. */
-    private static final int GOSSIP_SINCE = 2;
-
     private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final long self;
     private final ClusterMap map;
-    private final ClusterVersion version;
     private final long termNanos;
     private final Presences presences;
     private final Map<Long, Long> vouchedNanos = new HashMap<>();
@@ -64,16 +59,12 @@ public final class MembershipLease {
      */
     private long quorumNanos = NEVER;
 
-    /** A little past an upgrade, so that gossip has time to get round. */
-    private long fewSufficeUntilNanos = NEVER;
-
     private List<Long> holders = List.of();
     private long countedAt = -1;
 
-    public MembershipLease(long self, ClusterMap map, ClusterVersion version, long termNanos) {
+    public MembershipLease(long self, ClusterMap map, long termNanos) {
         this.self = self;
         this.map = map;
-        this.version = version;
         this.termNanos = termNanos;
         this.presences = new Presences(self, map, WHOLE_WRITE_TERMS * termNanos);
     }
@@ -97,7 +88,7 @@ public final class MembershipLease {
 
     /** Whether a quorum is more than a server is in touch with. */
     public boolean needsGossip() {
-        return map.serverCount() > 2 * IN_TOUCH && version.current() >= GOSSIP_SINCE;
+        return map.serverCount() > 2 * IN_TOUCH;
     }
 
     /** Whether a quorum has vouched within the last term. */
@@ -162,15 +153,9 @@ public final class MembershipLease {
         if (map.serverCount() <= SMALL_CLUSTER) {
             return true;
         }
-        if (version.current() < GOSSIP_SINCE) {
-            fewSufficeUntilNanos = Math.max(fewSufficeUntilNanos, nanos + termNanos);
-        }
-        long inTouch =
-                1 + vouchedNanos.values().stream().filter(at -> at > nanos).count();
         long holdersInTouch =
                 holders().stream().filter(node -> hasVouchedSince(node, nanos)).count();
-        return (inTouch >= IN_TOUCH && nanos < fewSufficeUntilNanos)
-                || holders().size() <= SMALL_CLUSTER
+        return holders().size() <= SMALL_CLUSTER
                 || 2 * holdersInTouch > holders().size()
                 || lacksOneZoneAtMost(nanos);
     }

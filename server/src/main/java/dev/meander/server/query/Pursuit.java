@@ -80,11 +80,7 @@ final class Pursuit {
                 : requireNonNull(replicas.owning(name.groundKey(place.getCell())))
                         .descriptor()
                         .getLoweredRetentionMs();
-        return lowered == 0
-                ? fetched
-                : fetched.setLoweredRetentionMs(lowered)
-                        .setLoweredFloor(fetched.getFloor())
-                        .clearFloor();
+        return lowered == 0 ? fetched : fetched.setLoweredRetentionMs(lowered);
     }
 
     private Map<Place, Trail> trails() {

@@ -67,9 +67,6 @@ public final class QueryService {
 
     private static final long MAX_ROUND_BYTES = 8 << 20;
 
-    /** The cluster version from which all servers keep a causal clock. */
-    private static final int CAUSAL_CLOCKS = 2;
-
     /** What only the loop can do for a read. */
     interface Help {
         /** The answer to a ping. */
@@ -218,7 +215,7 @@ public final class QueryService {
             try (HeldRanges ranges =
                     new HeldRanges(services.layout(), services.calls().causalClock(), arrival, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
-                if (reply != null && !reply.hasFailure() && services.version().current() >= CAUSAL_CLOCKS) {
+                if (reply != null && !reply.hasFailure()) {
                     ranges.describe(reply, services.tokens());
                 }
                 if (!ranges.awaited().isEmpty()) {

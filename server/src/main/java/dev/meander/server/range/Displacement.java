@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * a majority without it has committed the split, and so holds all that came before.
  */
 final class Displacement {
-    /** An earlier release would ignore the ballot, and never take the replica back. */
-    private static final int SINCE_VERSION = 2;
-
     private final Services services;
     private final ReplicaTable table;
     private final Remnants remnants;
@@ -72,8 +69,7 @@ final class Displacement {
             replica.wake();
             return false;
         }
-        return services.version().current() >= SINCE_VERSION
-                && !replica.raft().isDoubtful()
+        return !replica.raft().isDoubtful()
                 && rollback.mayDiscard(
                         own.getMembers(), services.node(), services.loop().nanos());
     }

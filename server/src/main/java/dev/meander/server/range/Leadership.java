@@ -36,9 +36,6 @@ import org.slf4j.LoggerFactory;
 
 /** One replica's term as leader: its proposals until they are complete, and the duties that only a leader has. */
 public final class Leadership {
-    /** The cluster version from which ranges may differ in their retention. */
-    private static final int CHANGES_RETENTION = 2;
-
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
@@ -351,9 +348,7 @@ public final class Leadership {
                 nowNanos,
                 grantor.complete(),
                 services.map().failover().stallNanos(),
-                services.version().current() < CHANGES_RETENTION
-                        ? 0
-                        : services.settings().nanos(Setting.RETENTION_MS));
+                services.settings().nanos(Setting.RETENTION_MS));
         int due = retention.dueMillis(nowNanos);
         if (due != 0 && isSteady() && !replica.isHeld()) {
             take(Step.redescribe(Wire.withRetention(replica.descriptor(), due)));

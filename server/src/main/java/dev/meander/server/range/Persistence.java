@@ -236,7 +236,8 @@ public final class Persistence implements ReplicaHost.Store {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
-            batch.setVersion(services.version().current()).setCausalNanos(causalClockToSave());
+            batch.setVersion(services.version().current())
+                    .setCausalNanos(services.calls().causalClock().now());
             long logged = loggedBytes;
             disk.append(batch.build().toByteArray(), () -> {
                 syncedBytes = logged;
@@ -413,23 +414,13 @@ public final class Persistence implements ReplicaHost.Store {
         written.estimateLive(items, bytes);
     }
 
-    /** Clients' stamps follow the clock also while nothing is written, so versions alone do not tell a restart how far it got. */
-    private long clockToSave() {
-        return services.version().current() < 2 ? 0 : services.clock().now();
-    }
-
-    private long causalClockToSave() {
-        return services.version().current() < 2
-                ? 0
-                : services.calls().causalClock().now();
-    }
-
     private void saveNode() {
         SavedTime time = services.wallClock().saved;
         boolean timeChanged = time.takeChanged();
-        long clock = clockToSave();
+        // Clients' stamps follow the clock also while nothing is written, so versions do not show how far it got.
+        long clock = services.clock().now();
         // The checkpoint retires the log, and the causal clock in it.
-        boolean clocksDue = clock - savedClock > CLOCK_STEP_MICROS || (clock != 0 && changes.bytes() > 0);
+        boolean clocksDue = clock - savedClock > CLOCK_STEP_MICROS || changes.bytes() > 0;
         if (rollback.takeChanged() || identityChanged || timeChanged || clocksDue) {
             identityChanged = false;
             savedClock = clock;
@@ -437,14 +428,12 @@ public final class Persistence implements ReplicaHost.Store {
                     .setFormat(SavedState.FORMAT)
                     .setVersion(services.version().current())
                     .setClock(clock)
-                    .setCausalNanos(causalClockToSave())
+                    .setCausalNanos(services.calls().causalClock().now())
                     .setNode(services.node())
                     .setCluster(cluster);
-            if (node.getCausalNanos() != 0) {
-                // Read after the clock, so that a stall between the two cannot put the next start ahead.
-                Uptime up = services.loop().uptime();
-                node.setMachineBoot(up.boot()).setCausalAtBootNanos(node.getCausalNanos() - up.millis() * 1_000_000);
-            }
+            // Read after the clock, so that a stall between the two cannot put the next start ahead.
+            Uptime up = services.loop().uptime();
+            node.setMachineBoot(up.boot()).setCausalAtBootNanos(node.getCausalNanos() - up.millis() * 1_000_000);
             if (time.memory().getTimeMs() != 0) {
                 node.setTime(time.memory());
             }

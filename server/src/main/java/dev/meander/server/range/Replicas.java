@@ -134,10 +134,7 @@ public final class Replicas {
         this.snapshotReceiver =
                 new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
         this.membership = new MembershipLease(
-                services.node(),
-                services.map(),
-                services.version(),
-                Cadence.patienceMs(services.settings()) * 1_000_000);
+                services.node(), services.map(), Cadence.patienceMs(services.settings()) * 1_000_000);
         this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
@@ -531,11 +528,6 @@ public final class Replicas {
         DiskOwner(Disk disk, Consumer<String> refuse) {
             this.disk = disk;
             this.refuse = refuse;
-        }
-
-        @Override
-        public int clusterVersion() {
-            return services.version().current();
         }
 
         @Override

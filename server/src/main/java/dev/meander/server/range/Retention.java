@@ -29,7 +29,7 @@ final class Retention {
 
     private long keptSinceNanos;
 
-    /** This server's setting, or 0 while that cannot take effect. */
+    /** This server's setting, or 0 before the first tick. */
     private long wantedNanos;
 
     /** {@code forget} proposes to forget up to a mark, and says whether it could. */

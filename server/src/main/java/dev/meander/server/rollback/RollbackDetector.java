@@ -40,13 +40,8 @@ public final class RollbackDetector {
     /** From the sync of one beat to the logging of the next. */
     static final int BEAT_TICKS = 10;
 
-    /** The cluster version from which every server says whom it has parted from. */
-    private static final int PARTINGS_VERSION = 2;
-
     /** The server around the detector. */
     public interface Owner {
-        int clusterVersion();
-
         /** Whether some replica may have lost the end of its log. */
         boolean isInDoubt();
 
@@ -416,7 +411,7 @@ public final class RollbackDetector {
         if (--ticksToTell <= 0) {
             ticksToTell = BEAT_TICKS;
             hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
-            changed |= hasPartings() && sightings.keepPartings();
+            changed |= sightings.keepPartings();
             if (verdict == Verdict.WAITING && lacksPartings) {
                 // A voter that they still hear may have told them since that it has parted from this server.
                 testimonies.keySet().forEach(node -> owner.batchTo(node, false).setHello(true));
@@ -491,7 +486,6 @@ public final class RollbackDetector {
     /** Whether, by the last that its witnesses heard, this disk cannot have gone on with any of these nodes. */
     private boolean hadPartedFrom(Collection<Long> nodes) {
         return trusted
-                || !hasPartings()
                 || testimonies.values().stream()
                         .filter(testimony -> isCurrent(testimony, savedLagBeats))
                         .flatMap(testimony -> testimony.getParted().getPeersList().stream())
@@ -499,10 +493,6 @@ public final class RollbackDetector {
                         .map(Parted.Peer::getNode)
                         .collect(toSet())
                         .containsAll(nodes);
-    }
-
-    private boolean hasPartings() {
-        return owner.clusterVersion() >= PARTINGS_VERSION;
     }
 
     private boolean isFirstHand(Testimony testimony) {

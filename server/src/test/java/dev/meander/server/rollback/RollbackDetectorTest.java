@@ -33,7 +33,6 @@ class RollbackDetectorTest {
     private final List<Server> servers = new ArrayList<>();
     private long now;
     private long boots;
-    private int version = 2;
     /** Pairs of servers that cannot reach each other. */
     private final Set<Set<Long>> broken = new HashSet<>();
 
@@ -78,11 +77,6 @@ class RollbackDetectorTest {
             outbox.remove(to);
             detector.sign(batch);
             return batch.build();
-        }
-
-        @Override
-        public int clusterVersion() {
-            return version;
         }
 
         @Override
@@ -562,21 +556,8 @@ class RollbackDetectorTest {
         assertThat(first.detector.rulesOutLossIn(groupOf(0, 1, 2))).isFalse();
     }
 
-    /** Servers of the last release say nothing of their partings, and a roll must go on with one of them dead. */
-    @Test
-    void atTheFirstClusterVersionNothingIsSavedOrAskedOfPartings() {
-        version = 1;
-        Server first = cluster(3);
-        servers.get(1).running = false;
-        first.restart();
-        run(10);
-        assertThat(first.verdict()).isEqualTo(CONFIRMED);
-        assertThat(first.copy().record.getSightingsList()).noneMatch(NodeRecord.Sighting::hasParted);
-    }
-
     @Test
     void aServerThatIsToldOfNoBeatsIsNoWitness() {
-        version = 1;
         Server first = cluster(4);
         Server stranger = servers.get(3);
         stranger.stranger = true;
@@ -587,6 +568,9 @@ class RollbackDetectorTest {
         first.batchTo(stranger.id, true).setHello(true);
         run(10);
         assertThat(first.verdict()).isEqualTo(WAITING);
+        assertThat(first.detector.vouch(now))
+                .as("the operator's word needs a witness too")
+                .isFalse();
     }
 
     @ParameterizedTest

@@ -68,7 +68,7 @@ public final class LeaseCheck {
         }
     }
 
-    /** Whether a client could have the lease confirmed now. Cluster version 1 has no witnesses. */
+    /** Whether a client could have the lease confirmed now. */
     private boolean hasWitnesses(Machine holder, Replica reader) {
         CausalClock clock = holder.host().calls().causalClock();
         long endNanos = clock.leastAt(reader.leaseEndNanos() - reader.leaseNanos()) + reader.leaseNanos();
@@ -79,8 +79,7 @@ public final class LeaseCheck {
                 .map(host -> host.self().getId())
                 .collect(Collectors.toSet());
         Members members = reader.descriptor().getMembers();
-        return holder.host().version().current() > 1
-                && clock.now() < endNanos
+        return clock.now() < endNanos
                 && Stream.of(members.getVotersList(), members.getOldVotersList())
                         .allMatch(voters -> 2
                                         * voters.stream()

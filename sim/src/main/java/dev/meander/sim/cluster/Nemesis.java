@@ -309,8 +309,7 @@ public final class Nemesis {
         Machine ahead =
                 world.pick(others.stream().filter(machine -> machine != behind).toList());
         DiskImage copy = forgetful.drive.image.copy();
-        // At cluster version 1, a peer that is cut off as the copy is made would vouch for it.
-        if (!forgetful.up() || forgetful.host().version().current() == 1 || world.chance(0.5)) {
+        if (!forgetful.up() || world.chance(0.5)) {
             world.runFor(WITNESS_NANOS);
         }
         Runnable reconnect = isolate(behind, true);

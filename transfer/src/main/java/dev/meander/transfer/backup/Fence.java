@@ -2,7 +2,6 @@ package dev.meander.transfer.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
@@ -20,22 +19,10 @@ import java.util.TreeSet;
 
 /** Has the servers keep other clients' writes out of a restore. A home does so from the restore's first write to it. */
 final class Fence {
-    private static final int CLUSTER_VERSION = 2;
-
     /** Far more than the homes of any cluster need. One that is missed is closed by its first item. */
     private static final int MAX_NAMES = 1 << 22;
 
     private Fence() {}
-
-    /** Older servers would take a restore's writes for ordinary ones. */
-    static void requireOf(MeanderClient client) {
-        if (client.status().getClusterVersion() < CLUSTER_VERSION) {
-            throw new MeanderException(
-                    ErrorCode.CONFLICT,
-                    "a restore needs cluster version " + CLUSTER_VERSION + ". Start every server with this release, and"
-                            + " run `meander upgrade`. Nothing was written");
-        }
-    }
 
     /** Sends each home a delete of a name that has no item. */
     static void raise(MeanderClient client, long number) {

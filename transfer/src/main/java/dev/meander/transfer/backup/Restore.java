@@ -49,7 +49,6 @@ public final class Restore {
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
             Ledger ledger = new Ledger(client, backup.id());
-            retry.run(() -> Fence.requireOf(client));
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
             BitSet done = progress.done();

@@ -1,6 +1,5 @@
 package dev.meander.client.internal.routing;
 
-import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
 import java.util.Iterator;
@@ -57,12 +56,9 @@ public final class Stamps {
         return doubt == null ? client : doubt.client;
     }
 
-    /**
-     * Whether to tell that the item's next stamp must exceed that of a write in doubt, whatever the servers' clock says.
-     * Not before the whole cluster knows the field, since a write may be passed on.
-     */
-    public boolean outranksDoubt(ItemName name, Peer server) {
-        return !doubts.isEmpty() && doubts.containsKey(name) && server.clusterVersion >= Clocks.STAMPS_AHEAD_SINCE;
+    /** Whether to tell that the item's next stamp must exceed that of a write in doubt, whatever the servers' clock says. */
+    public boolean outranksDoubt(ItemName name) {
+        return !doubts.isEmpty() && doubts.containsKey(name);
     }
 
     /** False while a write in doubt that is not on the list may be in the network. */
