@@ -9,6 +9,7 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Findings.LostRange;
 import dev.meander.server.recovery.coordinator.Findings.Remnant;
 import dev.meander.server.recovery.coordinator.Recovery;
+import dev.meander.server.recovery.coordinator.RestoredDisks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +41,12 @@ final class RecoverCommand extends ClientCommand {
                     + " By default the last run without --accept-loss counts.")
     private @Nullable String plan;
 
+    @Option(
+            names = "--salvage",
+            description = "With --accept-loss: also use disks that were restored from snapshots which are not all of"
+                    + " one `meander snapshot begin`. Items of any age may then be lost or come back.")
+    private boolean salvage;
+
     @Override
     public Integer call() {
         ClientOptions options = cluster.clientOptions();
@@ -55,7 +62,7 @@ final class RecoverCommand extends ClientCommand {
                                 passBytes,
                                 LookFiles.ofUser(terminal()::say),
                                 terminal()::say)
-                        .start(acceptLoss, plan, this::show));
+                        .start(acceptLoss, plan, salvage, this::show));
         return Exit.OK;
     }
 
@@ -90,6 +97,7 @@ final class RecoverCommand extends ClientCommand {
                         ? "Recovered. The cluster serves."
                         : "Nothing was changed. Servers that can come back with their disks lose nothing, so try that"
                                 + " first. Otherwise run this again with --accept-loss"
+                                + (findings.restored().needSalvage() ? " --salvage" : "")
                                 + (findings.plan().isEmpty() ? "." : " --plan " + findings.plan()));
     }
 
@@ -110,6 +118,7 @@ final class RecoverCommand extends ClientCommand {
         line("");
         table.lines().forEach(terminal()::print);
         line("");
+        printRestored(findings.restored());
         line("What may be lost:");
         findings.lost().stream()
                 .sorted(Comparator.comparing(LostRange::kind))
@@ -121,6 +130,16 @@ final class RecoverCommand extends ClientCommand {
             line("Disks that " + (acceptLoss ? "were" : "would be") + " given up: "
                     + String.join(", ", findings.givenUp())
                     + ". Should one come back, its server sets the folder aside and starts empty.");
+        }
+    }
+
+    private void printRestored(RestoredDisks restored) {
+        if (restored.needSalvage()) {
+            line("This is a salvage: " + restored.misfit() + ". Any item that was moved or deleted between those"
+                    + " moments may be lost or come back, however old it is, and some such items cannot be listed.");
+        } else if (restored.barrier() != 0) {
+            line("The disks have been restored from the snapshots of barrier " + restored.barrier()
+                    + ". Each copy shown as best has every write from before that barrier.");
         }
     }
 
@@ -161,7 +180,7 @@ final class RecoverCommand extends ClientCommand {
     }
 
     private Map<String, ?> toJson(Findings findings) {
-        return Map.of(
+        Map<String, Object> all = new TreeMap<>(Map.of(
                 "needed", findings.needsRecovery(),
                 "recovered", acceptLoss && findings.needsRecovery(),
                 "ranges", Lists.transform(findings.lost(), RecoverCommand::toJson),
@@ -171,7 +190,11 @@ final class RecoverCommand extends ClientCommand {
                 "unfinished", findings.unfinished(),
                 "disagreements", findings.disagreements(),
                 "items_set_back", toJson(findings.setBack()),
-                "items_lost", toJson(findings.gone()));
+                "items_lost", toJson(findings.gone())));
+        RestoredDisks restored = findings.restored();
+        all.put("salvage", restored.needSalvage());
+        all.put("barrier", restored.barrier() == 0 ? "" : Long.toString(restored.barrier()));
+        return all;
     }
 
     private static Map<String, ?> toJson(LostRange range) {

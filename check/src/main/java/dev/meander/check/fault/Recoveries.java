@@ -4,6 +4,7 @@ import static dev.meander.check.history.Promise.DURABLE;
 import static dev.meander.check.history.Promise.WHOLE;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ObjectArrays;
 import dev.meander.check.fault.Outages.Target;
 import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Event.Tally;
@@ -84,13 +85,13 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         servers.forEach(health::allowRebuild);
         rig.start(servers);
         outages.probe(target.sample());
-        recorder.add(new Loss(since, until, until, null, setBack(acceptLoss(target))));
+        recorder.add(new Loss(since, until, until, null, setBack(acceptLoss(target, "--salvage"))));
         expectNothingLeft();
         return servers.toString();
     }
 
-    private JsonNode acceptLoss(Target target) {
-        JsonNode report = Commands.report(rig.cluster, "recover", "--accept-loss");
+    private JsonNode acceptLoss(Target target, String... options) {
+        JsonNode report = Commands.report(rig.cluster, "recover", ObjectArrays.concat("--accept-loss", options));
         recorder.expect(
                 WHOLE,
                 "recover returned when the cluster served",

@@ -219,6 +219,9 @@ final class Surveyor {
             Shelf shelf = Shelf.of(setAside, folder, saved);
             long cluster = saved.node().getCluster();
             survey.addSetAside(saved.node().getNode());
+            if (saved.node().getOutdated() && !contents.lostWrites()) {
+                survey.addRestoredFolders(folder);
+            }
             for (ReplicaRecord record : saved.replicas()) {
                 Found found = describe(record, shelf, spans);
                 if (found.copy.getPartsCount() > 0) {

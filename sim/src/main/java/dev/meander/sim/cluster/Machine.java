@@ -56,6 +56,8 @@ public final class Machine {
     boolean mayBeWrittenOff;
     /** Its disk has gone back in time. */
     boolean restored;
+    /** Likewise, or a disk that it has set aside since. */
+    boolean everRestored;
     /** The end of its log has been unreadable, so its replicas may need unanimous elections. */
     boolean torn;
 
@@ -186,6 +188,7 @@ public final class Machine {
     public void expectRebuild() {
         mayRebuild = true;
         restored = true;
+        everRestored = true;
     }
 
     boolean isDamaged() {

@@ -9,6 +9,7 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Looks;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RecoveryException;
+import dev.meander.server.recovery.coordinator.RestoredDisks;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
@@ -35,6 +36,9 @@ public final class Operator {
 
     /** While it has no look of its own, it is held to one that showed every disk as silent and no copy. That takes no simulated time. */
     public boolean hasSeenTheWorst = true;
+
+    /** For its later runs: whether they get {@code --salvage}. */
+    public boolean salvages = true;
 
     private final SimCluster cluster;
     private final World world;
@@ -77,7 +81,7 @@ public final class Operator {
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
                     files,
                     this::said);
-            result = recovery.start(acceptLoss, plan, _ -> {});
+            result = recovery.start(acceptLoss, plan, salvages, _ -> {});
         }
 
         private void said(String line) {
@@ -113,6 +117,10 @@ public final class Operator {
                 Throwables.throwIfUnchecked(result.exceptionNow());
             }
             world.trace(() -> "recovery: " + result.join());
+            RestoredDisks restored = result.join().restored();
+            if (restored.needSalvage() && cluster.machines.stream().noneMatch(machine -> machine.everRestored)) {
+                throw new Violation("salvage without a restore", restored.misfit() + cluster.describe());
+            }
             return result.join();
         }
     }

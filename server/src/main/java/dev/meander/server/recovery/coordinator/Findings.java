@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param lost the ranges that had no majority, in key order
  * @param plan stands for what would be lost, so that a run can be held to that; empty if no range is lost
+ * @param restored whether ranges would come from restored disks, and whether those fit together
  * @param givenUp the names of the servers whose disks must never serve again
  * @param unreadable the set-aside folders that could not be read, each with its server and the reason
  * @param unfinished whether an earlier recovery had been interrupted, and left ranges out of service or its lists unshown
@@ -21,6 +22,7 @@ import java.util.List;
 public record Findings(
         List<LostRange> lost,
         String plan,
+        RestoredDisks restored,
         List<String> givenUp,
         List<String> unreadable,
         boolean unfinished,

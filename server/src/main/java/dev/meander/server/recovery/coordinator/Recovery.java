@@ -94,13 +94,21 @@ public final class Recovery {
      * code is {@code CONFLICT} if more would be lost than the operator has agreed to.
      *
      * @param plan from the {@link Findings} that the operator has read; without it the last look counts
+     * @param salvage whether it may use restored disks that do not fit together: see {@link RestoredDisks}
      * @param show tells the operator. Until it has returned, the servers keep the lists of harmed items for the next run.
      */
-    public CompletableFuture<Findings> start(boolean acceptLoss, @Nullable String plan, Consumer<Findings> show) {
+    public CompletableFuture<Findings> start(
+            boolean acceptLoss, @Nullable String plan, boolean salvage, Consumer<Findings> show) {
         return completedFuture(null)
                 .thenComposeAsync(_ -> surveys.resolveSeeds(), session.loop)
                 .thenCompose(_ -> examine())
-                .thenCompose(state -> acceptLoss ? carryOut(state, plan) : look(state))
+                .thenCompose(state -> {
+                    report.restored = RestoredDisks.of(state.census, state.plan);
+                    if (acceptLoss && !salvage) {
+                        report.restored.requireFit();
+                    }
+                    return acceptLoss ? carryOut(state, plan) : look(state);
+                })
                 .thenRun(() -> show.accept(report.findings()))
                 .thenCompose(_ -> acceptLoss ? report.harms.forget() : completedFuture(null))
                 .thenApply(_ -> report.findings())
@@ -424,6 +432,7 @@ public final class Recovery {
         return holdAll.get()
                 // A leader that has joined or restarted since the fence has yet to get it.
                 .exceptionallyCompose(_ -> takeOver(state.census).thenCompose(_ -> holdAll.get()))
+                .thenCompose(_ -> SnapshotBarrier.releaseAll(session, state.census.cluster()))
                 .thenCompose(_ -> reconciler.mend(report))
                 .thenCompose(_ -> {
                     // Only now, since a verdict rests on the mark that its home had when it was lost.

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Report {
     final Harms harms;
 
+    /** By the run's first plan. Its fences change what the servers say of their disks. */
+    RestoredDisks restored = RestoredDisks.NONE;
+
     private final Session session;
     private final Set<String> givenUp = new TreeSet<>();
     private List<Findings.LostRange> lost = List.of();
@@ -68,6 +71,7 @@ final class Report {
         return new Findings(
                 lost,
                 code,
+                restored,
                 List.copyOf(givenUp),
                 unreadable,
                 unfinished || harms.hasInherited(),
