@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A condition on a field, written apart from the system's.
+ * A condition on a field, written apart from the system's. It is sent as its text, so its value is also a text to a field
+ * that is one.
  *
- * @param value a {@link Double}, a {@link Boolean} or a text, as fields are
+ * @param value a {@link Double}, a {@link Boolean} or a text, as fields are. A text must not read as one of the others.
  */
 public record Where(String field, String operator, Object value) {
     public static final List<String> OPERATORS = List.of("=", "!=", "<", "<=", ">", ">=");
@@ -20,7 +21,7 @@ public record Where(String field, String operator, Object value) {
 
     private boolean holds(Map<String, Object> fields) {
         Object actual = fields.get(field);
-        if (actual == null || actual.getClass() != value.getClass()) {
+        if (actual == null || (actual.getClass() != value.getClass() && !(actual instanceof String))) {
             return actual != null && operator.equals("!=");
         }
         int order = switch (actual) {

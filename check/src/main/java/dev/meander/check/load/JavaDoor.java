@@ -80,7 +80,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         write = extras.sentFields().isEmpty() ? write : write.fields(extras.sentFields());
         write = extras.ttl() == 0 ? write : write.ttlSeconds(extras.ttl());
         for (Where where : extras.where()) {
-            write = write.where(where.field(), where.operator(), where.value());
+            write = write.where(where.toString());
         }
         return switch (change.condition()) {
             case NONE -> write;
@@ -99,7 +99,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                         .from(centre.lat(), centre.lon());
         search = search.layers(query.layers());
         for (Where where : query.where()) {
-            search = search.where(where.field(), where.operator(), where.value());
+            search = search.where(where.toString());
         }
         return query.bare() ? search.withoutValues() : search;
     }

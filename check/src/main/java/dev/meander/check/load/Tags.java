@@ -16,7 +16,10 @@ final class Tags {
 
     static Map<String, Object> fields(RandomGenerator random) {
         Map<String, Object> fields = new HashMap<>();
-        NAMES.stream().filter(_ -> random.nextInt(5) > 0).forEach(name -> fields.put(name, value(name, random)));
+        NAMES.stream().filter(_ -> random.nextInt(5) > 0).forEach(name -> {
+            Object value = value(name, random);
+            fields.put(name, random.nextInt(20) == 0 ? value.toString() : value);
+        });
         return fields;
     }
 

@@ -359,7 +359,7 @@ public final class SimClient {
         search = question.limit() > 0 ? search.nearest(question.limit()) : search;
         Read.Terms terms = question.terms();
         for (Clause clause : terms.where()) {
-            search = search.where(clause.toString());
+            search = search.where(clause.field(), clause.operator(), clause.value());
         }
         search = terms.from() == null
                 ? search
