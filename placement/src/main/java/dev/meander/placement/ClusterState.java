@@ -23,15 +23,31 @@ public record ClusterState(
         boolean steady,
         @Nullable Forecast forecast) {
 
+    /** What a server's disk has room for. */
+    public enum Room {
+        /** More replicas. */
+        SPARE,
+        /** The writes of the replicas that it has. */
+        TIGHT,
+        /** No writes. */
+        FULL,
+        /** No writes, and that for as long as a silent server is waited for. */
+        LONG_FULL
+    }
+
     /** A server is up when it reports and has confirmed its disk. */
-    public record ServerState(Server server, boolean up, boolean hasRoom, long silentMillis, Hardware hardware) {
-        /** One whose hardware is not known. */
-        public ServerState(Server server, boolean up, boolean hasRoom, long silentMillis) {
-            this(server, up, hasRoom, silentMillis, Hardware.getDefaultInstance());
+    public record ServerState(Server server, boolean up, Room room, long silentMillis, Hardware hardware) {
+        /** One with room to spare, whose hardware is not known. */
+        public ServerState(Server server, boolean up, long silentMillis) {
+            this(server, up, Room.SPARE, silentMillis, Hardware.getDefaultInstance());
         }
 
-        public ServerState withoutRoom() {
-            return new ServerState(server, up, false, silentMillis, hardware);
+        public boolean isFull() {
+            return room == Room.FULL || room == Room.LONG_FULL;
+        }
+
+        public ServerState with(Room other) {
+            return new ServerState(server, up, other, silentMillis, hardware);
         }
     }
 

@@ -93,7 +93,7 @@ public final class ModelCluster {
         long id = servers.size() + 1L;
         Server server =
                 Server.newBuilder().setId(id).setName("n" + id).setZone(zone).build();
-        servers.put(id, new ServerState(server, true, true, 0));
+        servers.put(id, new ServerState(server, true, 0));
         return id;
     }
 
@@ -109,8 +109,7 @@ public final class ModelCluster {
                 .setCores(cores)
                 .build();
         changeServer(
-                id,
-                state -> new ServerState(state.server(), state.up(), state.hasRoom(), state.silentMillis(), hardware));
+                id, state -> new ServerState(state.server(), state.up(), state.room(), state.silentMillis(), hardware));
     }
 
     public Collection<ServerState> servers() {

@@ -68,7 +68,7 @@ final class Moves {
         Site remove = piece.now.size() < piece.goal.size() ? null : toRemove(piece);
         Site add = piece.now.size() > piece.goal.size() ? null : toAdd(piece, remove);
         // A silent voter may be away for as long as its zone. Replacing another leaves the group no weaker.
-        boolean drains = add != null && remove != null && remove.standing == Site.Standing.DRAINING;
+        boolean drains = add != null && remove != null && remove.isLeaving();
         if (!needsRepair(piece) && ((piece.weakened() && !drains) || splitsFirst)) {
             return;
         }
@@ -93,7 +93,7 @@ final class Moves {
         Site leader = sites.get(piece.state.leader());
         if (rationed && sending[leader.index] >= budget) {
             piece.now.stream()
-                    .filter(site -> site.accepts() && sending[site.index] < budget / 2)
+                    .filter(site -> site.mayLead() && sending[site.index] < budget / 2)
                     .min(Comparator.comparingDouble(site -> sending[site.index]))
                     .ifPresent(site -> {
                         sending[site.index] += LEAST_COST + piece.stored;

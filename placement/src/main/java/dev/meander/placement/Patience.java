@@ -8,8 +8,9 @@ import java.util.Map;
 
 /**
  * Decides when a silent server is given up. Several that fall silent together have more likely lost their network or
- * power than their disks, so a zone that is out is waited for longer. It comes back a server at a time, and each return
- * starts the usual wait anew for the rest.
+ * power than their disks, so a zone that is out is waited for longer. A zone is out while most of its servers are
+ * silent, since the others would have to take several times their share. It comes back a server at a time, and each
+ * return starts the usual wait anew for the rest.
  */
 final class Patience {
     private final Policy policy;
@@ -32,14 +33,19 @@ final class Patience {
         List<ServerState> active = zone.stream()
                 .filter(state -> state.server().getState() == Server.State.ACTIVE)
                 .toList();
-        boolean out = active.size() > 1 && active.stream().noneMatch(ServerState::up);
+        long up = active.stream().filter(ServerState::up).count();
+        // Those that died long ago, and were never drained, say nothing of the zone's state now.
+        long silent = active.stream()
+                .filter(state -> !state.up() && state.silentMillis() <= policy.zoneRepairMillis())
+                .count();
+        boolean out = active.size() > 1 && silent > up;
         boolean returning = active.stream()
                 .anyMatch(state ->
                         state.up() && earlier.containsKey(state.server().getId()));
         for (ServerState state : active) {
             long id = state.server().getId();
             Long before = earlier.get(id);
-            if (out) {
+            if (out && !state.up()) {
                 excused.put(id, state.silentMillis());
             } else if (before != null && !state.up()) {
                 boolean awaited = returning && state.silentMillis() <= limit(before);

@@ -8,7 +8,7 @@ import dev.meander.wire.RangeLoad;
  *
  * @param busyMicros work a second below which a server is not worth relieving
  * @param repairMillis silence after which a server's replicas are replaced
- * @param zoneRepairMillis the same, for the servers of a zone that is silent as a whole
+ * @param zoneRepairMillis the same, for the servers of a zone most of which is silent
  * @param mergeMillis how long ranges must have been cold before they merge
  */
 public record Policy(

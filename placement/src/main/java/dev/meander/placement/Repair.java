@@ -78,7 +78,9 @@ final class Repair {
         Site best = best(piece);
         if (best != null) {
             territories.give(piece, best);
-        } else if (piece.goal.size() < policy.minReplicas() || old.standing == Site.Standing.LOST) {
+        } else if (piece.goal.size() < policy.minReplicas()
+                || old.standing == Site.Standing.LOST
+                || old.standing == Site.Standing.EVACUATING) {
             territories.give(piece, old);
         }
     }

@@ -7,8 +7,12 @@ import java.util.List;
 final class Site {
     enum Standing {
         UP,
-        /** Serves, but takes no new replica. */
+        /** Serves and leads, but takes no new replica. */
+        TIGHT,
+        /** Serves, but does not lead either. */
         FULL,
+        /** Has been full for too long. Each replica leaves it as soon as another server can take that. */
+        EVACUATING,
         /** Silent or starting, and expected back. */
         AWAY,
         DRAINING,
@@ -53,13 +57,22 @@ final class Site {
         return standing == Standing.UP && !reserved;
     }
 
+    boolean mayLead() {
+        return (standing == Standing.UP || standing == Standing.TIGHT) && !reserved;
+    }
+
+    /** Whether it runs, and is to hand over its replicas. */
+    boolean isLeaving() {
+        return standing == Standing.DRAINING || standing == Standing.EVACUATING;
+    }
+
     /** Whether it goes on holding ground and homes. */
     boolean stays() {
         return keeps(RangeKind.GROUND);
     }
 
     boolean keeps(RangeKind kind) {
-        return standing != Standing.DRAINING && standing != Standing.LOST && (!reserved || kind == RangeKind.CONTROL);
+        return !isLeaving() && standing != Standing.LOST && (!reserved || kind == RangeKind.CONTROL);
     }
 
     boolean silent() {

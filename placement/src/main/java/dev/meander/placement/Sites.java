@@ -1,6 +1,7 @@
 package dev.meander.placement;
 
 import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Site.Standing;
 import dev.meander.protocol.Ids;
@@ -57,6 +58,10 @@ final class Sites {
                         .thenComparing(state -> state.server().getName()))
                 .forEach(state -> zones.computeIfAbsent(zoneOf(state.server()), zone -> new ArrayList<>())
                         .add(state));
+        boolean anyRoom = servers.stream()
+                .anyMatch(state -> state.up()
+                        && state.room() == Room.SPARE
+                        && state.server().getState() == Server.State.ACTIVE);
         int zone = 0;
         for (List<ServerState> members : zones.values()) {
             patience.note(members);
@@ -69,7 +74,7 @@ final class Sites {
                         id,
                         zone,
                         state.hardware().getMachine(),
-                        standing(state, patience),
+                        standing(state, patience, anyRoom),
                         canSpare && planners.contains(id));
                 site.cores = machines.cores(state.hardware());
                 all.add(site);
@@ -127,7 +132,7 @@ final class Sites {
         return server.getZone().isEmpty() ? "server " + server.getName() : "zone " + server.getZone();
     }
 
-    private static Standing standing(ServerState state, Patience patience) {
+    private static Standing standing(ServerState state, Patience patience, boolean anyRoom) {
         Server.State listed = state.server().getState();
         if (listed == Server.State.GONE || patience.hasRunOut(state)) {
             return Standing.LOST;
@@ -138,7 +143,12 @@ final class Sites {
         if (!state.up()) {
             return Standing.AWAY;
         }
-        return state.hasRoom() ? Standing.UP : Standing.FULL;
+        return switch (state.room()) {
+            case SPARE -> Standing.UP;
+            case TIGHT -> Standing.TIGHT;
+            case FULL -> Standing.FULL;
+            case LONG_FULL -> anyRoom ? Standing.EVACUATING : Standing.FULL;
+        };
     }
 
     static List<List<Site>> byZone(List<Site> sites) {

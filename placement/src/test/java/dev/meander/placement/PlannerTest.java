@@ -8,6 +8,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.ModelCluster.Range;
 import dev.meander.wire.RangeLoad;
@@ -27,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
@@ -120,7 +122,7 @@ class PlannerTest {
 
     private static void silence(ModelCluster cluster, long millis, long... nodes) {
         for (long node : nodes) {
-            cluster.changeServer(node, state -> new ServerState(state.server(), millis == 0, true, millis));
+            cluster.changeServer(node, state -> new ServerState(state.server(), millis == 0, millis));
         }
     }
 
@@ -128,7 +130,7 @@ class PlannerTest {
         cluster.changeServer(
                 node,
                 state -> new ServerState(
-                        state.server().toBuilder().setState(listed).build(), listed != Server.State.GONE, true, 0));
+                        state.server().toBuilder().setState(listed).build(), listed != Server.State.GONE, 0));
     }
 
     @ParameterizedTest
@@ -272,13 +274,72 @@ class PlannerTest {
         assertThat((double) (cluster.itemsCopied() - copied)).isLessThan(1.7 * held);
     }
 
-    @Test
-    void aFullServerIsGivenNothing() {
+    @ParameterizedTest
+    @EnumSource(names = {"TIGHT", "FULL", "LONG_FULL"})
+    void aServerWithoutRoomToSpareIsGivenNothing(Room room) {
         ModelCluster cluster = grown("abcabc");
         long added = cluster.addServer("a");
-        cluster.changeServer(added, state -> new ServerState(state.server(), true, false, 0));
+        cluster.changeServer(added, state -> state.with(room));
         cluster.settle(ROUNDS);
         assertThat(holders(cluster)).doesNotContain(added);
+    }
+
+    @Test
+    void aZoneIsWaitedForThoughOneOfItsServersSurvives() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        long copied = cluster.itemsCopied();
+        silence(cluster, 600_000, 1, 4, 7);
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+    }
+
+    @Test
+    void serversThatDiedLongAgoDoNotDelayARepair() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        silence(cluster, 2_000_000, 1, 4);
+        cluster.settle(ROUNDS);
+        silence(cluster, 31_000, 7);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(1L, 4L, 7L);
+    }
+
+    @Test
+    void whatAZonesSurvivorHasNoRoomForGoesToTheOtherZones() {
+        ModelCluster cluster = grown("abc".repeat(4));
+        double held = items(cluster).get(10L);
+        cluster.changeServer(10, state -> state.with(Room.TIGHT));
+        silence(cluster, 2_000_000, 1, 4, 7);
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(1L, 4L, 7L);
+        assertThat(items(cluster).get(10L)).isLessThanOrEqualTo(held);
+    }
+
+    @Test
+    void aServerThatStaysFullIsEmptiedWithinItsZone() {
+        String zones = "abcabcabc";
+        ModelCluster cluster = grown(zones);
+        long copied = cluster.itemsCopied();
+        cluster.changeServer(1, state -> state.with(Room.FULL));
+        rest(cluster);
+        assertThat(cluster.itemsCopied()).isEqualTo(copied);
+
+        cluster.changeServer(1, state -> state.with(Room.LONG_FULL));
+        cluster.settle(ROUNDS);
+        assertThat(holders(cluster)).doesNotContain(1L);
+        assertThat(cluster.ranges(Span.ALL)).allMatch(range -> zonesOf(zones, range) == 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void fullServersKeepTheReplicasThatNoOtherCanTake(int full) {
+        ModelCluster cluster = started(policy(1), "abc");
+        cluster.setItems(ITEMS);
+        cluster.settle(ROUNDS);
+        for (long node = 1; node <= full; node++) {
+            cluster.changeServer(node, state -> state.with(Room.LONG_FULL));
+        }
+        rest(cluster);
+        assertThat(cluster.ranges(Span.ALL)).allMatch(range -> range.nodes().size() == 3);
     }
 
     @Test

@@ -181,6 +181,11 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public boolean hasRoomToSpare() {
+        return replicas.persistence().hasRoomToSpare();
+    }
+
+    @Override
     public double busy() {
         return replicas.strain.busy();
     }

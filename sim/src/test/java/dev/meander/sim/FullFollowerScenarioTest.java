@@ -13,7 +13,6 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -110,7 +109,6 @@ class FullFollowerScenarioTest {
         stage.world.runFor(5 * SECONDS);
         SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
 
-        KnownIssue.shows(
-                "the search", () -> assertThat(found.error()).as("the search").isNull());
+        assertThat(found.error()).as("the search").isNull();
     }
 }

@@ -123,6 +123,9 @@ public interface Disk extends BlockGuide {
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();
 
+    /** Whether it may be given more replicas. This turns false early enough for the copies under way to fit. */
+    boolean hasRoomToSpare();
+
     /** As {@link #hasRoom}, for a replica that is here already and has fallen behind. It may use half of the reserve. */
     boolean hasRoomToCatchUp();
 

@@ -272,6 +272,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public boolean hasRoomToSpare() {
+        return space.hasRoomToSpare();
+    }
+
+    @Override
     public boolean hasRoomToCatchUp() {
         return space.hasHalfTheReserve() && !awaitsRoom();
     }

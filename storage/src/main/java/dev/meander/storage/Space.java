@@ -32,6 +32,9 @@ final class Space {
     private static final long MAX_BALLAST_BYTES = 64 << 20;
     private static final int STORED_PER_BALLAST = 32;
     private static final int BALLAST_STEP_BYTES = 1 << 20;
+    /** Beyond twice the reserve, a disk keeps this part of its rows' size free for their growth and for merges. */
+    private static final int STORED_PER_HEADROOM = 4;
+
     private static final long RETRY_NANOS = 200_000_000;
 
     interface Attempt {
@@ -51,6 +54,7 @@ final class Space {
     private final Reporter reporter;
     private final AtomicInteger waiting = new AtomicInteger();
     private volatile boolean aboveReserve = true;
+    private volatile boolean toSpare = true;
     private volatile boolean aboveHalf = true;
     private volatile boolean beingMade;
 
@@ -63,6 +67,10 @@ final class Space {
 
     boolean hasRoom() {
         return aboveReserve && !isAwaited();
+    }
+
+    boolean hasRoomToSpare() {
+        return toSpare;
     }
 
     boolean hasHalfTheReserve() {
@@ -91,6 +99,7 @@ final class Space {
     /** Looks at the free space, and moves the ballast by a step towards a share of the data. */
     void check(long storedBytes) throws IOException {
         long free = volume.getUsableSpace();
+        toSpare = free >= 2 * reserveBytes + storedBytes / STORED_PER_HEADROOM;
         aboveHalf = free >= reserveBytes / 2;
         boolean above = free >= reserveBytes;
         if (above != aboveReserve) {

@@ -74,6 +74,9 @@ public interface Host {
 
     boolean hasRoom();
 
+    /** Whether its disk can take more replicas. */
+    boolean hasRoomToSpare();
+
     /** Whether its disk has long stopped working, so that no range can count on it. */
     boolean diskHangs();
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * What an operator should know of a cluster, though it is not among its {@link Problems}. Most of these are to be expected
@@ -34,7 +35,14 @@ final class Notices {
 
     static List<Problem> of(List<Roster.Heard> servers, int clusterVersion, ClusterMap map) {
         Notices found = new Notices(servers);
-        found.addCatchingUp();
+        found.addServers(
+                Roster.Heard::catchingUp,
+                "Servers that are catching up after a start",
+                "Stop no other server until they have. `meander status --wait` waits for that.");
+        found.addServers(
+                Roster.Heard::tight,
+                "Servers whose disks have no room for more replicas",
+                "Free some space, or add servers, so that a server that is lost can be replaced.");
         found.addIfDiffering("Servers run different releases", Setup::getRelease, "Finish the upgrade, or go back.");
         if (!servers.isEmpty()
                 && servers.stream().allMatch(server -> server.setup().getNewest() > clusterVersion)) {
@@ -48,16 +56,14 @@ final class Notices {
         return found.notices;
     }
 
-    private void addCatchingUp() {
+    private void addServers(Predicate<Roster.Heard> which, String what, String remedy) {
         List<String> names = reported.stream()
-                .filter(Roster.Heard::catchingUp)
+                .filter(which)
                 .map(server -> server.server().getName())
                 .sorted()
                 .toList();
         if (!names.isEmpty()) {
-            notices.add(Problems.problem(
-                    "Servers that are catching up after a start: " + Problems.some(names) + ".",
-                    "Stop no other server until they have. `meander status --wait` waits for that."));
+            notices.add(Problems.problem(what + ": " + Problems.some(names) + ".", remedy));
         }
     }
 

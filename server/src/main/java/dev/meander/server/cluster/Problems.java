@@ -296,7 +296,10 @@ final class Problems {
                 detours.brokenLinks(),
                 BROKEN_LINKS,
                 "Calls on them go unanswered, though the servers at their ends do not stall. Check the network and its firewalls.");
-        add(inState(nodes, "full"), "Servers whose disks are full", "Free some space, or add servers.");
+        add(
+                inState(nodes, "full"),
+                "Servers whose disks are full",
+                "Free some space, or add servers. Their replicas move to servers with room after repair.after-ms.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
     }
 

@@ -83,6 +83,7 @@ final class Reporter {
                 .setBusy((float) host.busy())
                 .setStalled((float) stalls.share())
                 .setFull(!host.hasRoom())
+                .setTight(!host.hasRoomToSpare())
                 .setDisk(host.diskState());
         Map<Long, RangeHint> led = new HashMap<>();
         boolean news = false;

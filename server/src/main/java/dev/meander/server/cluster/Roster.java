@@ -2,8 +2,10 @@ package dev.meander.server.cluster;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Machines;
+import dev.meander.server.config.Setting;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Hardware;
@@ -28,7 +30,7 @@ final class Roster {
     private record Proposal(Server server, long nanos) {}
 
     /** A server's last report to this leader. Before the first, the setup is empty. */
-    record Heard(Server server, Setup setup, boolean catchingUp, long nanos) {
+    record Heard(Server server, Setup setup, boolean catchingUp, boolean tight, long nanos) {
         boolean hasReported() {
             return setup.getNewest() != 0;
         }
@@ -38,7 +40,11 @@ final class Roster {
         Server server;
         long heardNanos;
         boolean heard;
+        boolean tight;
         boolean full;
+        /** Of the first of the reports in a row that said so. */
+        long fullNanos;
+
         boolean catchingUp;
         /** Of its last report from a confirmed disk. One that waits for long is replaced like one that is down. */
         long servedNanos;
@@ -208,10 +214,18 @@ final class Roster {
                 .map(member -> new ServerState(
                         member.server,
                         isUp(member, now),
-                        !member.full,
+                        room(member, now),
                         (now - member.servedNanos) / Timing.MILLI,
                         member.hardware))
                 .toList();
+    }
+
+    private Room room(Member member, long now) {
+        if (!member.full) {
+            return member.tight ? Room.TIGHT : Room.SPARE;
+        }
+        long waitMillis = host.config().settings().get(Setting.REPAIR_MS);
+        return now - member.fullNanos > waitMillis * Timing.MILLI ? Room.LONG_FULL : Room.FULL;
     }
 
     /** Of every server that holds a name, running or not. */
@@ -222,6 +236,7 @@ final class Roster {
                         member.server,
                         member.setup,
                         member.catchingUp && isUp(member, host.loop().nanos()),
+                        member.tight && !member.full,
                         member.heard ? member.heardNanos : 0))
                 .toList();
     }
@@ -334,6 +349,8 @@ final class Roster {
         member.hardware = report.getHardware();
         member.setup = report.getSetup();
         member.catchingUp = report.getCatchingUp();
+        member.tight = report.getTight();
+        member.fullNanos = member.full ? member.fullNanos : now;
         member.full = report.getFull();
         member.disk = report.getDisk();
         if (isConfirmed(member)) {

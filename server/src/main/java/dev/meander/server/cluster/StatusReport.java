@@ -110,14 +110,14 @@ final class StatusReport {
                         0))
                 .toList();
         List<ServerState> servers = host.map().servers().stream()
-                .map(server -> new ServerState(server, false, true, 0))
+                .map(server -> new ServerState(server, false, 0))
                 .toList();
         StatusReport report = new StatusReport(host.config().settings().placement(), servers);
         ranges.forEach(range -> report.add(range, false));
         report.nodes.computeIfPresent(
                 host.self().getId(),
-                (id, node) -> node.setState(
-                        stateOf(new ServerState(host.self(), true, true, 0), host.diskState(), 1, false)));
+                (id, node) ->
+                        node.setState(stateOf(new ServerState(host.self(), true, 0), host.diskState(), 1, false)));
         report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
@@ -155,7 +155,7 @@ final class StatusReport {
         if (!server.up()) {
             return unheard ? "unknown" : "down";
         }
-        return draining ? "draining" : server.hasRoom() ? "up" : "full";
+        return draining ? "draining" : server.isFull() ? "full" : "up";
     }
 
     private ClusterStatus.Builder finish() {

@@ -1,6 +1,7 @@
 package dev.meander.server.cluster;
 
 import dev.meander.placement.ClusterState.RangeState;
+import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
@@ -72,7 +73,7 @@ final class WriteOffs {
             }
         }
         return states.stream()
-                .map(state -> awaited.contains(state.server().getName()) ? state.withoutRoom() : state)
+                .map(state -> awaited.contains(state.server().getName()) ? state.with(Room.FULL) : state)
                 .toList();
     }
 

@@ -138,6 +138,10 @@ public final class Persistence implements ReplicaHost.Store {
         return disk.hasRoom();
     }
 
+    public boolean hasRoomToSpare() {
+        return disk.hasRoomToSpare();
+    }
+
     boolean hasRoomToCatchUp() {
         return disk.hasRoomToCatchUp();
     }

@@ -38,6 +38,8 @@ public final class SimDisk implements Disk {
         /** What the indexes of the blocks are said to take. A large figure leaves a server next to no memory for rows. */
         public long indexBytes;
 
+        /** It has room for its writes, but for no more replicas. */
+        public boolean tight;
         /** Free space is below the reserve while this is positive, but writes still succeed. */
         public int nearlyFull;
         /** Beside {@link #nearlyFull}. */
@@ -325,6 +327,11 @@ public final class SimDisk implements Disk {
     @Override
     public boolean hasRoom() {
         return drive.nearlyFull == 0 && drive.full == 0;
+    }
+
+    @Override
+    public boolean hasRoomToSpare() {
+        return hasRoom() && !drive.tight;
     }
 
     @Override
