@@ -136,8 +136,8 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private Digest ask(MeanderClient client, Question question) {
-        Search search = Search.circle(question.centre().lat(), question.centre().lon(), question.radiusMeters())
-                .layers(truth.layers());
+        Search search = Search.circle(question.centre().lat(), question.centre().lon(), question.radiusMeters());
+        search = truth.layers().isEmpty() ? search : search.layers(truth.layers());
         Digest digest = new Digest();
         client.stream(question.withValues() ? search : search.withoutValues(), page -> {
             for (Cursor item = page.cursor(); item.next(); ) {

@@ -88,7 +88,7 @@ final class SearchCommands {
         }
 
         private Search search() throws IOException {
-            Search search = area().layers(layers);
+            Search search = layers.isEmpty() ? area() : area().layers(layers);
             for (String condition : conditions) {
                 search = search.where(condition);
             }

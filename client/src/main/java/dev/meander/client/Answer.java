@@ -4,7 +4,6 @@ import dev.meander.client.internal.read.Found;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -50,9 +49,8 @@ public final class Answer {
         if (found.search().limit == 0 || size < found.search().limit) {
             return Optional.empty();
         }
-        byte[] last =
-                Collections.max(found.rows(), Row.CUTTING).bookmark().toWire().toByteArray();
-        return Optional.of(Base64.getUrlEncoder().withoutPadding().encodeToString(last));
+        return Optional.of(PageCursor.text(
+                found.search(), Collections.max(found.rows(), Row.CUTTING).bookmark()));
     }
 
     /** How many servers the search has contacted, hedges, retries and witnesses included. */

@@ -137,19 +137,27 @@ public final class AsyncClient implements AutoCloseable {
 
     /** The whole answer. */
     public CompletableFuture<Answer> search(Search search) {
-        SearchSpec spec = search.spec;
-        return call((scope, done) -> Searches.whole(scope, spec, found -> done.accept(new Answer(found))));
+        return checked(() -> {
+            SearchSpec spec = search.specWithCursor();
+            return call((scope, done) -> Searches.whole(scope, spec, found -> done.accept(new Answer(found))));
+        });
     }
 
     /** A sorted search comes as one page. The last page's {@link Answer#explain} covers the whole search. */
     public Pages<Answer> stream(Search search) {
-        SearchSpec spec = search.spec;
-        return pages((scope, pages) -> Searches.stream(scope, spec, pages, Answer::new));
+        try {
+            SearchSpec spec = search.specWithCursor();
+            return pages((scope, pages) -> Searches.stream(scope, spec, pages, Answer::new));
+        } catch (MeanderException e) {
+            return pages((scope, pages) -> scope.fail(e));
+        }
     }
 
     public CompletableFuture<Long> count(Search search) {
-        SearchSpec spec = search.spec;
-        return call((scope, done) -> Searches.count(scope, spec, done::accept));
+        return checked(() -> {
+            SearchSpec spec = search.specWithCursor();
+            return call((scope, done) -> Searches.count(scope, spec, done::accept));
+        });
     }
 
     /** How many items a layer has. It asks each home for a number, and reads no items. */

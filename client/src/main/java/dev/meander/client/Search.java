@@ -2,7 +2,6 @@ package dev.meander.client;
 
 import static dev.meander.protocol.RequestLimits.MAX_LAYERS;
 
-import com.google.protobuf.ByteString;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.geo.Area;
@@ -11,25 +10,28 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
-import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What to look for. Immutable. Every method throws {@link MeanderException} on bad input. */
 public final class Search {
+    /** Without the cursor. */
     final SearchSpec spec;
 
-    private Search(SearchSpec spec) {
+    private final @Nullable PageCursor cursor;
+
+    private Search(SearchSpec spec, @Nullable PageCursor cursor) {
         this.spec = spec;
+        this.cursor = cursor;
     }
 
     /** Everything within the radius, rim included. */
     public static Search circle(double lat, double lon, double radiusMeters) {
         Circle circle = Checks.valid(() -> new Circle(lat, lon, radiusMeters));
-        return new Search(SearchSpec.everything(circle, circle));
+        return new Search(SearchSpec.everything(circle, circle), null);
     }
 
     /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
@@ -60,30 +62,33 @@ public final class Search {
 
     /** Measures distances from here, which need not be in the box or polygon. A circle moves. */
     public Search from(double lat, double lon) {
-        return new Search(spec.around(Checks.valid(() -> new Circle(lat, lon, spec.centre.radiusMeters()))));
+        return with(spec.around(Checks.valid(() -> new Circle(lat, lon, spec.centre.radiusMeters()))));
     }
 
     /** Only what is within this distance, in place of any radius given before. */
     public Search within(double radiusMeters) {
-        return new Search(spec.around(Checks.valid(() -> spec.centre.withRadius(radiusMeters))));
+        return with(spec.around(Checks.valid(() -> spec.centre.withRadius(radiusMeters))));
     }
 
-    /** Only these layers; none means all. */
+    /** Only these layers, of which there must be at least one. Without this call it searches all. */
     public Search layers(String... layers) {
         return layers(List.of(layers));
     }
 
     public Search layers(Collection<String> layers) {
         List<String> distinct = List.copyOf(layers.size() > 1 ? new LinkedHashSet<>(layers) : layers);
+        if (distinct.isEmpty()) {
+            throw Checks.invalid("a search needs at least one layer; to search all layers, do not call layers()");
+        }
         if (distinct.size() > MAX_LAYERS) {
             throw new MeanderException(ErrorCode.TOO_LARGE, "a search can name at most " + MAX_LAYERS + " layers");
         }
         distinct.forEach(Checks::layer);
-        return new Search(spec.layers(distinct));
+        return with(spec.layers(distinct));
     }
 
     /**
-     * Only items that meet this condition too, such as {@code battery>30}: a field, one of {@code = != < <= > >=}, and a number, {@code true}, {@code false} or else a text. An item without the field does not match.
+     * Only items that meet this condition too, such as {@code battery>30}: a field, one of {@code = != < <= > >=}, and a value. A value in double quotes is a text, and any other is read as the type that each item's field has. An item without the field does not match.
      */
     public Search where(String condition) {
         return where(Checks.valid(() -> spec.criteria.where().and(condition)));
@@ -99,35 +104,33 @@ public final class Search {
         if (limit < 1) {
             throw Checks.invalid("limit must be at least 1, not " + limit);
         }
-        return new Search(spec.nearest(limit));
+        return with(spec.nearest(limit));
     }
 
-    /** The page after the one whose {@link Answer#next} this is. The search must already have its {@link #nearest limit}, and the same centre. */
+    /**
+     * The page after the one whose {@link Answer#next} this is. The search must already have its {@link #nearest limit}. Running it fails
+     * unless its centre, area, layers and conditions are those of that page.
+     */
     public Search after(String cursor) {
         if (spec.limit == 0) {
             throw Checks.invalid("a cursor needs a limit");
         }
-        try {
-            return new Search(spec.after(
-                    Bookmark.of(ByteString.copyFrom(Base64.getUrlDecoder().decode(cursor)))));
-        } catch (IllegalArgumentException e) {
-            throw Checks.invalid("the cursor is not one that an answer gave as its next");
-        }
+        return new Search(spec, PageCursor.parse(cursor));
     }
 
     /** Nearest first; ties by layer, then id, both in the order of their UTF-8 bytes. */
     public Search sorted() {
-        return new Search(spec.sorted());
+        return with(spec.sorted());
     }
 
     /** Every value in the answer is empty. */
     public Search withoutValues() {
-        return new Search(spec.withoutValues());
+        return with(spec.withoutValues());
     }
 
     /** Items come without their fields and time left. Conditions still apply. */
     public Search withoutFields() {
-        return new Search(spec.withoutFields());
+        return with(spec.withoutFields());
     }
 
     @Override
@@ -135,12 +138,21 @@ public final class Search {
         return spec.toString();
     }
 
+    /** Throws if its cursor is of another search, which cannot be told until it is complete. */
+    SearchSpec specWithCursor() {
+        return cursor == null ? spec : cursor.continuing(spec);
+    }
+
+    private Search with(SearchSpec changed) {
+        return new Search(changed, cursor);
+    }
+
     private static Search shape(Area shape, Position middle) {
         return new Search(
-                SearchSpec.everything(shape, new Circle(middle.lat(), middle.lon(), Geo.MAX_DISTANCE_METERS)));
+                SearchSpec.everything(shape, new Circle(middle.lat(), middle.lon(), Geo.MAX_DISTANCE_METERS)), null);
     }
 
     private Search where(Filter where) {
-        return new Search(spec.where(where));
+        return with(spec.where(where));
     }
 }

@@ -23,6 +23,10 @@ class InputTest {
         refused(ErrorCode.INVALID, "south", () -> Search.box(2, 0, 1, 1));
         refused(ErrorCode.INVALID, "limit", () -> Search.circle(0, 0, 1).nearest(0));
         refused(ErrorCode.INVALID, "needs a limit", () -> Search.box(0, 0, 1, 1).after("x"));
+        refused(
+                ErrorCode.INVALID,
+                "at least one layer",
+                () -> Search.box(0, 0, 1, 1).layers(List.of()));
         refused(ErrorCode.INVALID, "version", () -> Write.delete("a", "b").ifVersion(0));
         refused(ErrorCode.INVALID, "host:port", () -> ClientOptions.of("localhost"));
         refused(ErrorCode.TOO_LARGE, "128 bytes", () -> Write.delete("é".repeat(65), "b"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Geo;
 import java.io.IOException;
@@ -85,6 +86,91 @@ class FieldsOverHttpTest {
                         .get("failed")
                         .asInt())
                 .isOne();
+    }
+
+    @Test
+    void aPatchRefusesANullThatWouldDoNothing() {
+        String path = Http.item("nulls", "a");
+        http.send("PUT", path, "{'lat':1,'lon':2,'value':null,'fields':null}").ok();
+        http.send("PATCH", path, "{'value':null}").isInvalid("value cannot be null");
+        http.send("PATCH", path, "{'fields':null}").isInvalid("fields cannot be null");
+        http.send("PATCH", path, "{'value':null,'value_base64':'AA=='}").ok();
+    }
+
+    @Test
+    void wholeNumbersAreExactInRepliesSearchesAndConditionalWrites() {
+        List<Long> owners =
+                List.of(9007199254740992L, 9007199254740993L, Long.MAX_VALUE - 1, Long.MAX_VALUE, Long.MIN_VALUE);
+        for (long owner : owners) {
+            http.send("PUT", Http.item("owned", "i" + owner), "{'lat':1,'lon':2,'fields':{'user':" + owner + "}}")
+                    .ok();
+        }
+        String search = "/v1/near?layer=owned&lat=1&lon=2&radius_m=1&where=";
+        for (long owner : owners) {
+            assertThat(http.get(Http.item("owned", "i" + owner)).ok().get("fields"))
+                    .hasToString("{\"user\":" + owner + "}");
+            assertThat(rig.client.get("owned", "i" + owner).orElseThrow().fields())
+                    .containsEntry("user", owner);
+            assertThat(http.get(search + "user=" + owner).ids()).containsExactly("i" + owner);
+            assertThat(http.get(search + "user%3E" + owner).ids()).hasSize((int)
+                    owners.stream().filter(other -> other > owner).count());
+        }
+        String path = Http.item("owned", "i9007199254740993");
+        http.send("DELETE", path + "?where=user=9007199254740992", "").isError(409, "conflict", "condition");
+        http.send("PATCH", path, "{'fields':{'user':18446744073709551615}}").isInvalid("exactly");
+        http.get(search + "user=18446744073709551615").isInvalid("exactly");
+        assertThat(http.send(
+                                "POST",
+                                "/v1/batch",
+                                "{'writes':[{'layer':'owned','id':'a','fields':{'n':1e999,'m':1},'lat':3,'lon':3},{'layer':'owned','id':'b','lat':3,'lon':3}]}")
+                        .ok()
+                        .get("failed")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void aConditionMeansWhatItSaysOrIsRefused() {
+        http.send("PUT", Http.item("typed", "text"), "{'lat':1,'lon':2,'fields':{'user':'12345','free':true}}")
+                .ok();
+        http.send("PUT", Http.item("typed", "number"), "{'lat':1,'lon':2,'fields':{'user':12345}}")
+                .ok();
+        String search = "/v1/near?layer=typed&lat=1&lon=2&radius_m=1&where=";
+
+        assertThat(http.get(search + "user=12345").ids()).containsExactlyInAnyOrder("text", "number");
+        assertThat(http.get(search + "user=%2212345%22").ids()).containsExactly("text");
+        assertThat(http.get(search + "free=True").ids()).containsExactly("text");
+        http.get(search + "user==12345").isInvalid("operator");
+        http.get(search + "user%3E1+AND+free=true").isInvalid("several conditions");
+        http.send("DELETE", Http.item("typed", "text") + "?where=user!=12345", "")
+                .isError(409, "conflict", "condition");
+        http.send("DELETE", Http.item("typed", "text") + "?where=user=12345", "")
+                .ok();
+    }
+
+    @Test
+    void aCursorIsGoodOnlyForItsOwnSearch() {
+        IntStream.range(0, 5).forEach(i -> rig.client.put("paged", "i" + i, 1, i / 1000.0, new byte[0]));
+        String near = "/v1/near?layer=paged&layer=none&lat=1&lon=0&radius_m=1000";
+        String cursor = http.get(near + "&limit=2").ok().get("next").asString();
+        String after = "&limit=9&after=" + cursor;
+
+        assertThat(http.get(near + after).ids()).containsExactly("i2", "i3", "i4");
+        for (String other : List.of(
+                near.replace("lon=0", "lon=0.004"),
+                near.replace("=1000", "=999"),
+                near.replace("&layer=none", ""),
+                near + "&where=n=1",
+                "/v1/box?layer=paged&layer=none&lat=1&lon=0&radius_m=1000&south=0&north=2&west=-1&east=1")) {
+            http.get(other + after).isInvalid("another search");
+        }
+        Search page = Search.circle(1, 0, 1000).nearest(9).after(cursor).layers("none", "paged");
+        assertThat(rig.client.count(page.withoutValues())).isEqualTo(3);
+        assertThat(rig.client.async().search(page.from(1, 1))).isCompletedExceptionally();
+
+        // Release 0.4.0 gave only the bookmark, which follows the first 9 bytes, or 12 characters.
+        assertThat(http.get(near + "&limit=9&after=" + cursor.substring(12)).ids())
+                .containsExactly("i2", "i3", "i4");
     }
 
     @Test

@@ -128,6 +128,21 @@ class LiveMapTest {
     }
 
     @Test
+    void aTypedPlaceIsUnderstoodWholeOrRefused(Rig rig) {
+        rig.client.put("sides", "santiago", -33.45, -70.67, new byte[0]);
+        browser.get(rig.http.base() + "/map#0,0,7");
+        var place = browser.findElement(By.id("place"));
+        place.sendKeys("33.45S 70.67° w\n");
+        Rig.await("the answer is shown", () -> text("#results").contains("sides/santiago"));
+        for (String unclear : List.of("-33.45S, 70.67W", "70.67W, 33.45S", "33°27'S 70°40'W", "33.45x, 70.67")) {
+            browser.executeScript("arguments[0].setCustomValidity('')", place);
+            place.clear();
+            place.sendKeys(unclear + "\n");
+            assertThat(place.getDomProperty("validationMessage")).as(unclear).contains("latitude");
+        }
+    }
+
+    @Test
     void onlyTheStartOfALongValueIsFetched(Rig rig) {
         rig.client.put("long", "a", 20, 20, ("x" + "🚲".repeat(100_000)).getBytes(UTF_8));
         assertThat(rig.http

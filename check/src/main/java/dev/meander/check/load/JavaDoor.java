@@ -97,7 +97,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
                 ? Search.circle(centre.lat(), centre.lon(), query.radius())
                 : Search.polygon(polygon.closed(place -> new Position(place.lat(), place.lon())))
                         .from(centre.lat(), centre.lon());
-        search = search.layers(query.layers());
+        search = query.layers().isEmpty() ? search : search.layers(query.layers());
         for (Where where : query.where()) {
             search = search.where(where.toString());
         }

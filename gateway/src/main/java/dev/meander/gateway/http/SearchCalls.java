@@ -11,6 +11,7 @@ import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.protocol.Areas;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -54,7 +55,8 @@ final class SearchCalls {
     }
 
     private static Search matching(Target target, Search area) {
-        Search search = area.layers(target.all("layer"));
+        List<String> layers = target.all("layer");
+        Search search = layers.isEmpty() ? area : area.layers(layers);
         for (String condition : target.all("where")) {
             search = search.where(condition);
         }

@@ -7,6 +7,8 @@ import {$, api, element, metres, nearestCopy, plural, serverLabel} from './view.
 const AUTO_RADIUS_PIXELS = 80;
 /** Each value takes a request, so only these few are fetched unasked. */
 const VALUES_SHOWN = 7;
+/** Latitude and longitude in decimal degrees, each with a sign or the letter of its side, as in 33.87° S, 151.21° E. */
+const PLACE = /^([-+]?[\d.]+)\s*°?\s*([NS])?[\s,]+([-+]?[\d.]+)\s*°?\s*([EW])?$/;
 
 export function enableSearch(map) {
   const covering = new CurveLayer({pane: 'overlayPane', zIndex: 0});
@@ -91,9 +93,12 @@ export function enableSearch(map) {
   });
 }
 
+/** Null unless all of the text is understood. */
 function typedPlace() {
-  const [lat, lon, ...rest] = $('place').value.trim().split(/[\s,]+/).map(parseFloat);
-  return !rest.length && Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? L.latLng(lat, lon) : null;
+  const [, latitude, northSouth, longitude, eastWest] = PLACE.exec($('place').value.trim().toUpperCase()) ?? [];
+  const degrees = (text, side) => !side ? Number(text) : /^[-+]/.test(text) ? NaN : 'SW'.includes(side) ? -text : +text;
+  const lat = degrees(latitude, northSouth), lon = degrees(longitude, eastWest);
+  return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? L.latLng(lat, lon) : null;
 }
 
 function autoRadius(map, centre) {

@@ -355,7 +355,7 @@ public final class SimClient {
                         .toList()));
             case Area.Box box -> Search.box(box.south(), box.west(), box.north(), box.east());
         };
-        search = search.layers(question.layers());
+        search = question.layers().isEmpty() ? search : search.layers(question.layers());
         search = question.limit() > 0 ? search.nearest(question.limit()) : search;
         Read.Terms terms = question.terms();
         for (Clause clause : terms.where()) {

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.read;
 
+import com.google.common.hash.Hashing;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
@@ -77,6 +78,18 @@ public final class SearchSpec {
 
     public SearchSpec after(Bookmark after) {
         return with(new Criteria(criteria.layers, criteria.where, after));
+    }
+
+    /** The same for searches that find the same items in the same order, whatever their limits and cursors. */
+    public long fingerprint() {
+        QueryRequest.Builder request = Areas.write(area, QueryRequest.newBuilder())
+                .setLat(centre.lat())
+                .setLon(centre.lon())
+                .addAllLayers(criteria.layers.stream().sorted().toList())
+                .setWhere(criteria.where.toWire());
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(request.build().toByteArray())
+                .asLong();
     }
 
     /** Only names and positions. */
