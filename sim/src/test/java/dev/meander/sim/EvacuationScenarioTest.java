@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ class EvacuationScenarioTest {
         List<Machine> holders = holdersOfSomeGround();
         fill(holders.get(0), completely);
         stage.world.runFor(50 * SECONDS);
-        assertThat(replicasOn(holders.get(0))).isZero();
+        assertThat(heldBy(holders.get(0))).isEmpty();
 
         fill(holders.get(1), completely);
         stage.world.runFor(5 * SECONDS);
@@ -52,7 +53,7 @@ class EvacuationScenarioTest {
         stage.world.runFor(50 * SECONDS);
         full.drive.nearlyFull--;
         full.drive.full--;
-        stage.cluster.await("replicas to return", 60, () -> replicasOn(full) > 0);
+        stage.cluster.await("replicas to return", 60, () -> !heldBy(full).isEmpty());
         stage.put(bike(0), stage.town.place());
         stage.finish();
     }
@@ -62,14 +63,15 @@ class EvacuationScenarioTest {
         Machine tight = stage.cluster.machines.get(0);
         tight.drive.tight = true;
         stage.world.runFor(5 * SECONDS);
-        long before = replicasOn(tight);
+        List<Span> before = heldBy(tight);
         stage.cluster.machines.get(3).stop(true);
         stage.cluster.await(
                 "the repair",
                 90,
                 () -> stage.cluster.ranges(Span.ALL).stream()
                         .allMatch(range -> stage.cluster.holders(range).size() == 3));
-        assertThat(replicasOn(tight)).isLessThanOrEqualTo(before);
+        // Its ranges may have split.
+        assertThat(heldBy(tight)).allMatch(span -> before.stream().anyMatch(held -> held.contains(span.start())));
     }
 
     private List<Machine> holdersOfSomeGround() {
@@ -81,9 +83,10 @@ class EvacuationScenarioTest {
         machine.drive.full += completely ? 1 : 0;
     }
 
-    private long replicasOn(Machine machine) {
+    private List<Span> heldBy(Machine machine) {
         return stage.cluster.ranges(Span.ALL).stream()
                 .filter(range -> stage.cluster.holders(range).contains(machine))
-                .count();
+                .map(Wire::span)
+                .toList();
     }
 }
