@@ -60,13 +60,18 @@ public enum Setting {
             1,
             10_000_000,
             "Writes in progress on one server, past which more are refused; half as many for ranges that are late"),
-    REPAIR_MS("repair.after-ms", 30_000, 1000, 604_800_000, "Silence after which a server's replicas are replaced"),
+    REPAIR_MS(
+            "repair.after-ms",
+            30_000,
+            1000,
+            604_800_000,
+            "How long a server may be silent or full before its replicas are replaced"),
     ZONE_REPAIR_MS(
             "repair.zone-after-ms",
             1_800_000,
             1000,
             604_800_000,
-            "The same for a zone of several servers that is silent as a whole"),
+            "The same for a zone in which most servers are silent"),
     MERGE_MS("merge.after-ms", 20_000, 100, 604_800_000, "How long small neighbours must be cold before they merge"),
     BUSY_MS(
             "placement.busy-ms",
