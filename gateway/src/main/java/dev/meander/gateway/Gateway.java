@@ -1,10 +1,12 @@
 package dev.meander.gateway;
 
 import dev.meander.client.AsyncClient;
+import dev.meander.gateway.common.AcceptQueue;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Limits;
 import dev.meander.gateway.common.Metrics;
 import dev.meander.gateway.common.Pace;
+import dev.meander.gateway.common.Pauses;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
 import dev.meander.gateway.resp.DropsInDoubt;
@@ -54,6 +56,8 @@ public final class Gateway implements AutoCloseable {
     /** Netty accepts one connection a turn, so on a busy loop a caller would wait for seconds behind a flood. */
     private final NettyRuntime acceptor;
 
+    private final Pauses pauses;
+    private final AcceptQueue acceptQueue;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Channel> listeners = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -62,6 +66,10 @@ public final class Gateway implements AutoCloseable {
         this.config = config;
         this.limits = new Limits(config.bufferBytes(), config.security().requiresToken());
         this.acceptor = startLoop("gateway-accept");
+        this.pauses = new Pauses();
+        this.acceptQueue = new AcceptQueue(acceptor.eventLoop(), pauses);
+        var _ = acceptor.eventLoop()
+                .scheduleWithFixedDelay(acceptQueue::beat, 0, Pauses.BEAT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** Returns once the gateway listens, whether or not the cluster is up. Throws if it cannot listen. */
@@ -140,7 +148,7 @@ public final class Gateway implements AutoCloseable {
                                     : lanes.getFirst().worker.client().sibling(runtime, runtime),
                             runtime)
                     .join();
-            Worker worker = new Worker(runtime, client, config.security(), limits, metrics);
+            Worker worker = new Worker(runtime, client, config.security(), limits, metrics, pauses);
             long tickNanos = Pace.TICK.toNanos();
             var _ = runtime.eventLoop()
                     .scheduleWithFixedDelay(worker::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
@@ -176,6 +184,7 @@ public final class Gateway implements AutoCloseable {
             Lane lane = lanes.get(turn);
             turn = (turn + 1) % lanes.size();
             Channel channel = (Channel) accepted;
+            acceptQueue.accepted(channel);
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -12,7 +12,6 @@ import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class RedisOrderScenarioTest {
     private static final String ADD = "GEOADD bikes 2.35 48.85 new";
 
+    private int pauses;
     private final Stage stage = new Stage(1, 6, Map.of());
     private final Limits limits = new Limits(1 << 30, false);
     private final Worker worker = new Worker(
@@ -34,7 +34,8 @@ class RedisOrderScenarioTest {
             stage.client.client,
             Security.none(),
             limits,
-            new Metrics(limits, new SlowCallLog(Duration.ofHours(1))));
+            new Metrics(limits, new SlowCallLog(Duration.ofHours(1))),
+            () -> pauses);
     private final DropsInDoubt drops = new DropsInDoubt();
     private final EmbeddedChannel caller = connect();
 
@@ -91,12 +92,12 @@ class RedisOrderScenarioTest {
         stage.cluster.network.setCensor(message -> message);
         assertThat(send(connect(), "DEL bikes", ADD)).containsExactly(":1", ":1");
 
+        pauses++;
         caller.writeInbound(Unpooled.copiedBuffer("DEL bikes\r\n", UTF_8));
         caller.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
         stage.world.runFor(20 * SECONDS);
 
-        List<String> count = send(connect(), "ZCARD bikes");
-        KnownIssue.shows(":0", () -> assertThat(count).containsExactly(":1"));
+        assertThat(send(connect(), "ZCARD bikes")).containsExactly(":1");
     }
 
     private EmbeddedChannel connect() {
@@ -107,13 +108,17 @@ class RedisOrderScenarioTest {
 
     private List<String> send(EmbeddedChannel channel, String... commands) {
         channel.writeInbound(Unpooled.copiedBuffer(String.join("\r\n", commands) + "\r\n", UTF_8));
+        return replies(channel, commands.length);
+    }
+
+    private List<String> replies(EmbeddedChannel channel, int lines) {
         StringBuilder replies = new StringBuilder();
         stage.cluster.await("the replies", 30, () -> {
             channel.runPendingTasks();
             for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
                 replies.append(bytes.toString(UTF_8));
             }
-            return replies.toString().lines().count() == commands.length;
+            return replies.toString().lines().count() == lines;
         });
         return replies.toString().lines().toList();
     }

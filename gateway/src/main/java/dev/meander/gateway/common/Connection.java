@@ -1,6 +1,7 @@
 package dev.meander.gateway.common;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.net.TlsHandler;
@@ -17,6 +18,8 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +42,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private final Queue<Object> waiting = new ArrayDeque<>();
     private final Pace pace = new Pace();
     private final Valve valve;
+    private final StaleInput stale;
 
     /** One write can fail by itself, for want of direct memory. What follows the gap must not be sent. */
     private final ChannelFutureListener resetOnFailure = write -> {
@@ -68,7 +72,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     protected Connection(Worker worker, Channel channel) {
         this.worker = worker;
         this.channel = channel;
-        this.valve = new Valve(pace, this::advance, this::hold, resetOnFailure);
+        this.valve = new Valve(pace, this::received, this::hold, resetOnFailure);
+        this.stale =
+                new StaleInput(channel, worker.pauses(), () -> working() || !waiting.isEmpty() || valve.hasInput());
     }
 
     /** Starts on a decoded message, or returns false to be offered it again later. */
@@ -99,6 +105,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         worker.connections().add(this);
+        stale.noticePause();
         surplus = worker.limits().connections.incrementAndGet() > worker.limits().maxConnections;
         if (surplus) {
             worker.limits().surplus.enter(channel);
@@ -166,6 +173,28 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
         }
         close();
+    }
+
+    private void received() {
+        stale.received();
+        advance();
+    }
+
+    /** Whether its requests may have waited through a {@linkplain Pauses pause}, so that their callers have given them up. */
+    public final boolean isStale() {
+        return stale.isStale();
+    }
+
+    /**
+     * Every call that changes items starts here, and is refused if the connection is stale. The protocol must then close it,
+     * since a caller that keeps it busy would keep it stale.
+     */
+    public <T> CompletableFuture<T> change(Function<AsyncClient, CompletableFuture<T>> call) {
+        return isStale()
+                ? CompletableFuture.failedFuture(new MeanderException(
+                        ErrorCode.UNAVAILABLE,
+                        "the gateway was paused, and this request may have been given up meanwhile; send it again"))
+                : call.apply(worker.client());
     }
 
     /** Answers what has been read, then closes. */
@@ -238,6 +267,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Drops a silent caller, and offers a stalled one for eviction. */
     final void tick() {
+        stale.noticePause();
         pace.tick(valve.hasOutput() || (holdsMemory() && !busy()));
         boolean crowded = surplus || worker.limits().isCrowded();
         if (pace.isSilentFor(crowded ? CROWDED_IDLE_SECONDS : IDLE_SECONDS)

@@ -16,11 +16,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /**
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
+ * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
  */
@@ -30,18 +32,21 @@ public record Worker(
         Security security,
         Limits limits,
         Metrics metrics,
+        IntSupplier pauses,
         Bytes scratch,
         Set<Connection> connections,
         AtomicInteger commandWeight,
         ReadWindow reads,
         BackgroundQueue polygons) {
-    public Worker(Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
+    public Worker(
+            Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics, IntSupplier pauses) {
         this(
                 loop,
                 client,
                 security,
                 limits,
                 metrics,
+                pauses,
                 new Bytes(),
                 new HashSet<>(),
                 new AtomicInteger(),

@@ -320,6 +320,7 @@ final class Exchange {
     }
 
     private HttpHeaders describe(HttpResponse response, String type) {
+        keepAlive &= !connection.isStale();
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         if (!keepAlive) {
             response.headers().set(HttpHeaderNames.CONNECTION, "close");

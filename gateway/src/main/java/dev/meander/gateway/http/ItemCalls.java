@@ -73,19 +73,22 @@ final class ItemCalls {
                 .filter(Objects::nonNull)
                 .toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
-        exchange.reply(exchange.worker().client().batch(writes).thenApply(outcomes -> {
-            outcomes.stream()
-                    .map(Outcome::error)
-                    .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
-                    .findFirst()
-                    .ifPresent(error -> exchange.setPartFailed(error.code()));
-            Iterator<Outcome> sent = outcomes.iterator();
-            return Json.batch(
-                    entries,
-                    entries.stream()
-                            .map(entry -> entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
-                            .toList());
-        }));
+        exchange.reply(exchange.connection
+                .change(client -> client.batch(writes))
+                .thenApply(outcomes -> {
+                    outcomes.stream()
+                            .map(Outcome::error)
+                            .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
+                            .findFirst()
+                            .ifPresent(error -> exchange.setPartFailed(error.code()));
+                    Iterator<Outcome> sent = outcomes.iterator();
+                    return Json.batch(
+                            entries,
+                            entries.stream()
+                                    .map(entry ->
+                                            entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
+                                    .toList());
+                }));
     }
 
     private static CompletableFuture<Outcome> write(Exchange exchange, String op, WriteFields fields) {
@@ -102,7 +105,8 @@ final class ItemCalls {
         fields.require(target.flag("if_present", false), Write::ifPresent);
         fields.requireAll(target.all("where"));
         target.refuseOthers();
-        return exchange.worker().client().write(fields.toWrite(op, layer(target), id(target)));
+        Write write = fields.toWrite(op, layer(target), id(target));
+        return exchange.connection.change(client -> client.write(write));
     }
 
     /** With only the start of its value. A UTF-8 character has up to three bytes after its first, and is never cut. */

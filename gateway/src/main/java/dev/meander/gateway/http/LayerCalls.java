@@ -18,9 +18,8 @@ final class LayerCalls {
         if (exchange.takeBody().length > 0) {
             throw invalid("dropping a layer takes no body, and no condition");
         }
-        exchange.reply(exchange.worker()
-                .client()
-                .dropLayer(exchange.target().segments().get(2))
-                .thenApply(Json::dropped));
+        String layer = exchange.target().segments().get(2);
+        exchange.reply(
+                exchange.connection.change(client -> client.dropLayer(layer)).thenApply(Json::dropped));
     }
 }

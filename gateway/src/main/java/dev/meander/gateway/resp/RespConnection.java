@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,12 @@ public final class RespConnection extends Connection {
 
     AsyncClient client() {
         return worker.client();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> change(Function<AsyncClient, CompletableFuture<T>> call) {
+        quitting |= isStale();
+        return super.change(call);
     }
 
     /** Closes once every command so far has its reply, and ignores any that follow. */

@@ -78,7 +78,7 @@ final class WriteCommands {
                                 layer,
                                 write.id(),
                                 connection.worker.loop(),
-                                () -> connection.client().write(write))
+                                () -> connection.change(client -> client.write(write)))
                         .thenApply(Outcome::existed));
     }
 
@@ -92,7 +92,7 @@ final class WriteCommands {
                 layers,
                 layer -> connection
                         .drops
-                        .watch(layer, () -> connection.client().dropLayer(layer))
+                        .watch(layer, () -> connection.change(client -> client.dropLayer(layer)))
                         .thenApply(count -> count > 0));
     }
 
@@ -103,8 +103,7 @@ final class WriteCommands {
                 ? ReadCommands.locate(connection, addition.layer, addition.id)
                 : completedFuture(target);
         return before.thenCompose(old -> connection
-                        .client()
-                        .write(addition.write())
+                        .change(client -> client.write(addition.write()))
                         .thenApply(saved -> !saved.existed() || !old.equals(target)))
                 .exceptionallyCompose(thrown -> {
                     MeanderException error = Errors.of(thrown);

@@ -138,7 +138,7 @@ class CommandMemoryTest implements Loop, Network {
     private Limits serve(long bytes) {
         Limits limits = new Limits(bytes, false);
         Metrics metrics = new Metrics(limits, new SlowCallLog(Duration.ofHours(1)));
-        worker = new Worker(this, client, Security.none(), limits, metrics);
+        worker = new Worker(this, client, Security.none(), limits, metrics, () -> 0);
         RespConnection.serve(worker, caller, new DropsInDoubt());
         return limits;
     }
