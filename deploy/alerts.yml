@@ -1,5 +1,6 @@
 # Prometheus alert rules. They expect the jobs "meander-gateway" and "meander-server": see docs/monitoring.md.
 # Every gateway reports the same cluster, so the rules on the cluster take the gateways' best view of it.
+# A gateway is told from the others by `instance`, and under the Prometheus Operator also by `pod`.
 groups:
   - name: meander
     rules:
@@ -10,32 +11,32 @@ groups:
         annotations:
           summary: No gateway can be scraped, so nothing is known of the cluster.
       - alert: MeanderUnreachable
-        expr: max without (instance) (meander_cluster_reachable) == 0
+        expr: max without (instance, pod) (meander_cluster_reachable) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No server answers any gateway.
       - alert: MeanderNotServing
-        expr: max without (instance) (meander_cluster_serving) == 0
+        expr: max without (instance, pod) (meander_cluster_serving) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Some ranges do not serve. Run `meander status`.
       - alert: MeanderHasProblems
-        expr: min without (instance) (meander_cluster_problems) > 0
+        expr: min without (instance, pod) (meander_cluster_problems) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The cluster has problems. `meander status` lists them with their remedies.
       - alert: MeanderHasNotices
         # Long enough for a rolling upgrade, or a change of settings, to end.
-        expr: min without (instance) (meander_cluster_notices) > 0
+        expr: min without (instance, pod) (meander_cluster_notices) > 0
         for: 1d
         labels: {severity: info}
         annotations:
           summary: Something in the cluster's setup is odd, such as settings that differ. `meander status` lists it.
       - alert: MeanderGatewayCutOff
-        expr: meander_cluster_reachable == 0 and ignoring (instance) max without (instance) (meander_cluster_reachable) == 1
+        expr: meander_cluster_reachable == 0 and ignoring (instance, pod) max without (instance, pod) (meander_cluster_reachable) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -54,9 +55,9 @@ groups:
           summary: "{{ $labels.instance }} runs but is not ready. Its /readyz says why."
       - alert: MeanderCallsFailing
         expr: >
-          sum without (instance, protocol, call, outcome)
+          sum without (instance, pod, protocol, call, outcome)
             (rate(meander_gateway_request_seconds_count{outcome=~"unavailable|overloaded|outcome_unknown"}[5m]))
-          / sum without (instance, protocol, call, outcome) (rate(meander_gateway_request_seconds_count[5m])) > 0.01
+          / sum without (instance, pod, protocol, call, outcome) (rate(meander_gateway_request_seconds_count[5m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:

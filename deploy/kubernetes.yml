@@ -1,10 +1,10 @@
 # Untried: no Kubernetes cluster has run this. It needs the image of Containerfile, and the credentials:
-#   meander credentials keys --host meander-gateway
+#   meander credentials keys --host meander-gateway,meander-gateway.NAMESPACE,meander-gateway.NAMESPACE.svc,meander-gateway.NAMESPACE.svc.cluster.local
 #   kubectl create secret generic meander-node --from-file=keys/node
 # A cluster is founded only while this exists. Delete it once the cluster serves, so that empty volumes never found another:
 #   kubectl create configmap meander-init --from-literal=init=--init
-# It gives no zones: each server gets a machine of its own. For zones, run one StatefulSet in each, with --zone,
-# and put the first server of each in --join.
+# Each server gets a machine of its own, and that machine's zone, which Kubernetes 1.35 and later copy to the pod.
+# Keep all servers in this one StatefulSet. Several would roll at the same time, and stop two replicas of a range.
 apiVersion: v1
 kind: Service
 metadata: {name: meander}
@@ -24,8 +24,10 @@ spec:
   # The founder waits to hear from the others, so they must start together.
   podManagementPolicy: Parallel
   # A server is ready once it has caught up, so a new image or new options roll by themselves, a pod at a time.
+  # For a large cluster, set this to OnDelete and use roll-by-zone.
   updateStrategy: {type: RollingUpdate}
-  minReadySeconds: 5
+  # CoreDNS may give out a pod's former address for 30 s.
+  minReadySeconds: 35
   selector: {matchLabels: {app: meander-server}}
   template:
     metadata: {labels: {app: meander-server}}
@@ -33,6 +35,11 @@ spec:
       terminationGracePeriodSeconds: 20
       # By default every mount would open each file of the volume to that group again.
       securityContext: {fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: meander-server}}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -44,6 +51,10 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+            # Java counts a limit but no request, and would start a thread for every core of the machine.
+            - {name: CORES, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+            - {name: MEANDER_SERVER_OPTS, value: "-XX:ActiveProcessorCount=$(CORES)"}
             - {name: INIT, valueFrom: {configMapKeyRef: {name: meander-init, key: init, optional: true}}}
           command:
             - sh
@@ -51,7 +62,7 @@ spec:
             - |
               [ "$POD" = meander-0 ] && init=${INIT:-} || init=
               at=meander.$NAMESPACE.svc:7402
-              exec meander server --dir /data/server --name "$POD" --listen 0.0.0.0:7402 --advertise "$POD.$at" \
+              exec meander server --dir /data/server --name "$POD" --zone="$ZONE" --listen 0.0.0.0:7402 --advertise "$POD.$at" \
                 --join "meander-0.$at,meander-1.$at,meander-2.$at" --metrics 0.0.0.0:7403 --credentials /keys $init
           ports: [{name: server, containerPort: 7402}, {name: metrics, containerPort: 7403}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 5, timeoutSeconds: 3}
@@ -80,10 +91,20 @@ spec:
     metadata: {labels: {app: meander-gateway}}
     spec:
       securityContext: {fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: meander-gateway}}}
       containers:
         - name: gateway
           image: meander
           imagePullPolicy: IfNotPresent
+          env:
+            - {name: CORES, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+            - {name: MEANDER_SERVER_OPTS, value: "-XX:ActiveProcessorCount=$(CORES)"}
+          # Connections still come for a moment after the pod has begun to end.
+          lifecycle: {preStop: {exec: {command: [sleep, "10"]}}}
           args:
             - gateway
             - --join=meander-0.meander:7402,meander-1.meander:7402,meander-2.meander:7402
@@ -94,6 +115,13 @@ spec:
           resources: {requests: {cpu: "1", memory: 2Gi}, limits: {memory: 2Gi}}
           volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}]
       volumes: [{name: keys, secret: {secretName: meander-node, defaultMode: 0440}}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: meander-gateway}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: meander-gateway}}
 ---
 apiVersion: v1
 kind: Service

@@ -62,6 +62,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="MeanderGatewayCutOff"}', value: 1}
           - {labels: '{alertname="MeanderServerNotReady"}', value: 1}
+  - name: one gateway is cut off, under the Prometheus Operator
+    interval: 1m
+    input_series:
+      - {series: 'meander_cluster_reachable{instance="a",pod="a"}', values: 1x10}
+      - {series: 'meander_cluster_reachable{instance="b",pod="b"}', values: 0x10}
+      - {series: 'meander_cluster_serving{instance="a",pod="a"}', values: 1x10}
+      - {series: 'meander_cluster_serving{instance="b",pod="b"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="MeanderGatewayCutOff"}', value: 1}]
   - name: a slow machine that sheds its queries
     interval: 30s
     input_series:

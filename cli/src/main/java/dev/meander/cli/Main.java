@@ -21,6 +21,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.security.Security;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,8 +71,18 @@ public final class Main {
     }
 
     public static void main(String[] args) {
+        forgetAddressesSoon();
         BufferedOutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
         System.exit(run(new Terminal(System.in, out, System.err, Terminal.isWatched()), args));
+    }
+
+    /**
+     * Java keeps a host name's address for 30 s, and a failed lookup for 10 s, but a restarted pod has a new address under
+     * its old name. No JVM flag overrides the second. This must come before the first lookup.
+     */
+    static void forgetAddressesSoon() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     static int run(Terminal terminal, String... args) {

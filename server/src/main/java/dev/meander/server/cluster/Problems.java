@@ -287,7 +287,7 @@ final class Problems {
                 "Servers that are down",
                 "Start them again, check the disks of any that run, or drain them by name to retire them. Their replicas are replaced after "
                         + policy.repairMillis() / 1000 + " s, or " + policy.zoneRepairMillis() / 1000
-                        + " s if their whole zone is out.");
+                        + " s if most of their zone is out.");
         add(
                 detours.stallingServers(),
                 "Servers that stall, so that writes go around them",
