@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -59,7 +60,7 @@ final class Jvm {
                     .splitToList(System.getenv().getOrDefault("MEANDER_SERVER_OPTS", "")));
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
             command.addAll(args);
-            OwnerOnly.createDirectories(log.getParent());
+            OwnerOnly.createDirectories(Objects.requireNonNull(log.getParent()));
             OwnerOnly.open(log, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
                     .close();
             return new ProcessBuilder(command)
