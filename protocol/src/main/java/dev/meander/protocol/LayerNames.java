@@ -9,6 +9,9 @@ public final class LayerNames {
     /** Holds the progress of an unfinished restore. Dropping it ends the restore. */
     public static final String RESTORE = "meander-restore";
 
+    /** The {@code Failure.cause} of a write whose layer is being dropped. With the code {@code NOT_SENT}, it is to be sent again. */
+    public static final String CLOSED = "layer_closed";
+
     private LayerNames() {}
 
     /** The bytes that the {@link ItemName}s of this layer start with, and no others. */

@@ -44,7 +44,6 @@ class DamagedHomeScenarioTest {
         CompletableFuture<?> drop = stage.client.client.dropLayer("bikes");
         stage.cluster.await("the drop's timeout", 120, drop::isDone);
         assertThat(drop).isCompletedExceptionally();
-        stage.populate(BIKES / 2);
         stage.world.runFor(5 * SECONDS);
 
         Key block = homes.stream()
@@ -60,6 +59,8 @@ class DamagedHomeScenarioTest {
         loseErasures();
         new Operator(stage.cluster).recover();
         stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(15 * SECONDS);
+        stage.populate(BIKES / 2);
         stage.world.runFor(15 * SECONDS);
 
         assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())

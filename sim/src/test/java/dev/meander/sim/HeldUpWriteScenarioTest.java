@@ -98,7 +98,8 @@ class HeldUpWriteScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5, 6, 8, 12, 24})
     void getsGiveNoDroppedRowWhileDisksFillDuringADrop(int millis) {
-        Stage stage = new Stage(1, 3, Map.of());
+        // Only at this version does a layer take writes while its dropped rows are left.
+        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
         stage.populate(ITEMS);
         stage.rest();
         IntStream.range(0, ITEMS).forEach(i -> get(stage, bike(i)));

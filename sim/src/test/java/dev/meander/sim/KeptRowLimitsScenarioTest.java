@@ -20,12 +20,10 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
-import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,33 +60,6 @@ class KeptRowLimitsScenarioTest {
                 .forEach(home -> stage.place(Wire.span(home).start(), late));
         // Until the replicas that were moved have left nothing behind.
         stage.world.runFor(40 * SECONDS);
-    }
-
-    /** The bike is put after the drop's cut, so the drop spares it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anItemIsKeptThoughItMovedWhileItsLayerWasBeingDropped(boolean movesBeforeTheErasure) {
-        lose(message -> message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE);
-        AtomicBoolean ended = new AtomicBoolean();
-        stage.cluster.addClient(options -> options).drop(List.of(BIKE), () -> ended.set(true));
-        stage.world.runFor(SECONDS);
-        stage.put(BIKE, PARIS);
-        stage.world.runFor(SECONDS);
-        snapshot(early);
-        if (movesBeforeTheErasure) {
-            stage.put(BIKE, SYDNEY);
-        }
-        assertThat(ended).isFalse();
-        lose(_ -> false);
-        stage.cluster.await("the drop", 15, ended::get);
-        stage.world.runFor(5 * SECONDS);
-        if (!movesBeforeTheErasure) {
-            stage.put(BIKE, SYDNEY);
-        }
-        assertThat(everything()).contains(BIKE);
-        restore();
-
-        recoverTheBike(movesBeforeTheErasure);
     }
 
     @ParameterizedTest

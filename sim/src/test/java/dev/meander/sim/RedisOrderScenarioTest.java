@@ -12,6 +12,7 @@ import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -45,7 +46,10 @@ class RedisOrderScenarioTest {
             stage.split(bike(i).stored().homeKey());
         }
         stage.rest();
-        stage.cluster.network.setCensor(message -> message.hasDropStep() ? Message.getDefaultInstance() : message);
+        stage.cluster.network.setCensor(message ->
+                message.hasDropStep() && message.getDropStep().getStep().getKind() != DropStep.Kind.ASK
+                        ? Message.getDefaultInstance()
+                        : message);
     }
 
     @Test

@@ -11,8 +11,13 @@ import dev.meander.server.home.HomeState;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.reconfig.Barriers;
+import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.DropStepRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
@@ -20,19 +25,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the drops of the layers whose keys this server's homes lead, and keeps those of its homes' cuts going. */
+/** Runs the drops of the layers whose keys this server's homes lead, and sees that none of its homes stays closed. */
 public final class DropService {
-    private static final int MAX_RUNS = 1024;
+    static final int MAX_RUNS = 1024;
+    static final Failure TOO_MANY = Wire.failure(Failure.Code.OVERLOADED, "the server has too many drops in progress");
+
+    /** A caller hears how far its drop is after this long, well before its call would time out. */
+    static final long REPORT_NANOS = 250_000_000;
+
     private static final long REMIND_NANOS = 1_000_000_000L;
 
     private final Services services;
     private final Replicas replicas;
     private final DropSteps steps;
     private final OwnerCalls calls;
-    private final Reservations reservations;
-    private final Map<Drop, DropRun> runs = new LinkedHashMap<>();
+    private final Version2Drops version2;
+
+    /** By layer. */
+    private final Map<String, DropRun> runs = new LinkedHashMap<>();
+
     private long remindedNanos;
     private int reminders;
 
@@ -42,7 +55,7 @@ public final class DropService {
         this.replicas = replicas;
         this.steps = new DropSteps(services, replicas, logDone);
         this.calls = new OwnerCalls(services, this::handle);
-        this.reservations = new Reservations(services.loop());
+        this.version2 = new Version2Drops(calls);
         this.remindedNanos = services.loop().nanos();
     }
 
@@ -52,77 +65,197 @@ public final class DropService {
             steps.handle(request.getDropStep(), reply);
             return;
         }
-        long restore = request.getDrop().getRestore();
-        Drop drop = request.getDrop().toBuilder().clearRestore().build();
-        if (drop.getLayer().isEmpty() || Utf8.encodedLength(drop.getLayer()) > ItemName.MAX_LAYER_BYTES) {
+        String layer = request.getDrop().getLayer();
+        if (layer.isEmpty() || Utf8.encodedLength(layer) > ItemName.MAX_LAYER_BYTES) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
             return;
         }
-        Key key = LayerNames.homeKey(drop.getLayer());
-        Replica home = replicas.owning(key);
-        Leadership leader = home == null ? null : home.leadership().orElse(null);
-        if (home == null || leader == null || !home.replicated()) {
-            reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
-            return;
-        }
-        LayerHome own = new LayerHome(services, replicas.rollback, home, leader, reservations, drop.getLayer());
-        if (restore != 0 && own.comesAfterRestore(drop, restore)) {
-            awaitOthers(drop, (HomeState) home.state(), own, reply);
-        } else if (drop.getStamp() == 0) {
+        Key key = LayerNames.homeKey(layer);
+        Replica replica = replicas.owning(key);
+        Leadership leader = replica == null ? null : replica.leadership().orElse(null);
+        if (replica == null || leader == null || !replica.replicated()) {
             reply.accept(
-                    Message.newBuilder().setDropReply(DropReply.newBuilder().setDrop(own.name())));
-        } else if (!own.admits(drop)) {
-            reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the drop's stamp is ahead of the server's clock"));
-        } else {
-            join(drop, own, reply);
-        }
-    }
-
-    /** In place of a drop whose work another has taken on. */
-    private void awaitOthers(Drop drop, HomeState state, LayerHome home, Consumer<Message.Builder> reply) {
-        runs.values().removeIf(DropRun::hasEnded);
-        Stream.concat(state.unfinishedDrops(), runs.keySet().stream())
-                .filter(other -> other.getLayer().equals(drop.getLayer()))
-                .findFirst()
-                .ifPresentOrElse(
-                        other -> join(other, home, reply),
-                        () -> reply.accept(Message.newBuilder()
-                                .setDropReply(
-                                        DropReply.newBuilder().setDrop(drop).setDone(true))));
-    }
-
-    private void join(Drop drop, LayerHome home, Consumer<Message.Builder> reply) {
-        runs.values().removeIf(DropRun::hasEnded);
-        DropRun run = runs.get(drop);
-        if (run == null && runs.size() >= MAX_RUNS) {
-            reply.accept(Wire.failed(Failure.Code.OVERLOADED, "the server has too many drops in progress"));
+                    Message.newBuilder().setFailure(replica == null ? replicas.notHere(key) : replica.notLeader()));
             return;
         }
-        if (run == null) {
-            run = new DropRun(services, calls, drop, home);
-            runs.put(drop, run);
-        }
-        run.watch(reply);
+        Call call =
+                new Call(new LayerHome(services, replicas.rollback, replica, leader, layer), request.getDrop(), reply);
+        // A deposed leader could give a stamp that a drop which has ended is above.
+        leader.confirm(() -> services.loop().execute(call::serve), () -> call.fail(replica.notLeader()));
     }
 
     public void tick(long nowNanos) {
-        if (nowNanos - remindedNanos < REMIND_NANOS) {
-            return;
+        boolean remind = nowNanos - remindedNanos >= REMIND_NANOS;
+        if (remind) {
+            remindedNanos = nowNanos;
+            reminders++;
+            runs.values().removeIf(DropRun::hasEnded);
+            version2.forgetEnded();
         }
-        remindedNanos = nowNanos;
-        runs.values().removeIf(DropRun::hasEnded);
-        List<Drop> unfinished = replicas.overlapping(Span.HOMES).stream()
-                .filter(home -> home.leadership().isPresent())
-                .flatMap(home -> ((HomeState) home.state()).unfinishedDrops())
-                .distinct()
-                .toList();
-        for (Drop drop : unfinished) {
-            calls.call(
-                    LayerNames.homeKey(drop.getLayer()),
-                    reminders,
-                    Message.newBuilder().setDrop(drop),
-                    _ -> {});
+        for (Replica replica : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            Leadership leader = replica.leadership().orElse(null);
+            if (leader == null || !replica.replicated()) {
+                continue;
+            }
+            for (Cut cut : ((HomeState) replica.state()).cuts().underWay()) {
+                String layer = cut.getDrop().getLayer();
+                Key ownKey = LayerNames.homeKey(layer);
+                if (cut.getRun() != 0 && replica.span().contains(ownKey)) {
+                    resume(new LayerHome(services, replicas.rollback, replica, leader, layer), cut);
+                } else if (remind && cut.getRun() != 0) {
+                    clearIfOver(replica.span().start(), cut);
+                } else if (remind) {
+                    calls.call(ownKey, reminders, Message.newBuilder().setDrop(cut.getDrop()), _ -> {});
+                }
+            }
         }
-        reminders++;
+    }
+
+    private @Nullable DropRun running(String layer) {
+        DropRun run = runs.get(layer);
+        return run == null || run.hasEnded() ? null : run;
+    }
+
+    private DropRun resume(LayerHome home, Cut own) {
+        DropRun run = running(home.layer());
+        if (run == null) {
+            run = DropRun.resume(calls, home, own);
+            runs.put(home.layer(), run);
+        }
+        return run;
+    }
+
+    /** The layer's own home had the drop under way before this one closed. Once it has not, it never will again. */
+    private void clearIfOver(Key home, Cut cut) {
+        Key ownKey = LayerNames.homeKey(cut.getDrop().getLayer());
+        calls.call(ownKey, reminders, request(ownKey, DropStep.Kind.ASK, cut), reply -> {
+            DropStepReply own = reply.getDropStepReply();
+            // A split may have come before the answer.
+            if (Wire.span(own.getSpan()).contains(ownKey)
+                    && (!own.hasCut() || own.getCut().getCleared() != 0)) {
+                steps.handle(request(home, DropStep.Kind.CLEAR, cut).getDropStep(), _ -> {});
+            }
+        });
+    }
+
+    private Message.Builder request(Key key, DropStep.Kind kind, Cut cut) {
+        return Message.newBuilder()
+                .setDropStep(DropStepRequest.newBuilder()
+                        .setKey(Wire.of(key))
+                        .setSender(services.node())
+                        .setStep(DropStep.newBuilder()
+                                .setKind(kind)
+                                .setDrop(cut.getDrop())
+                                .setRun(cut.getRun())));
+    }
+
+    /** One request, which is answered when its drop is done or a moment has passed. */
+    private final class Call {
+        final LayerHome home;
+        final Drop drop;
+        final long restore;
+        final Consumer<Message.Builder> reply;
+        final long reportNanos = services.loop().nanos() + REPORT_NANOS;
+
+        Call(LayerHome home, Drop request, Consumer<Message.Builder> reply) {
+            this.home = home;
+            this.drop = request.toBuilder().clearRestore().build();
+            this.restore = request.getRestore();
+            this.reply = reply;
+        }
+
+        void serve() {
+            if (!home.isCurrent()) {
+                fail(home.replica().notLeader());
+            } else if (home.comesAfterRestore(drop, restore)) {
+                awaitEnd(home.cuts().underWay(home.layer()));
+            } else if (drop.getStamp() == 0) {
+                name();
+            } else if (!home.admits(drop)) {
+                fail(Wire.failure(Failure.Code.STALE_STAMP, "the drop's stamp is ahead of the server's clock"));
+            } else if (!drop.getCloses()) {
+                version2.join(drop, home, reply);
+            } else if (!home.isUpgraded()) {
+                fail(Wire.failure(Failure.Code.UNAVAILABLE, "this server has yet to hear of the cluster's upgrade"));
+            } else {
+                beginOrAwait();
+            }
+        }
+
+        /** A drop that is refused here has surely deleted nothing. */
+        private void name() {
+            Failure paused = Barriers.whyPaused(home.replica().descriptor());
+            if (paused != null) {
+                fail(paused);
+            } else {
+                answer(DropReply.newBuilder().setDrop(home.name()));
+            }
+        }
+
+        private void beginOrAwait() {
+            Cut standIn = home.cuts().doingWorkOf(drop);
+            Cut earlier = home.cuts().underWay(home.layer());
+            DropRun run = running(home.layer());
+            if (standIn != null) {
+                awaitEnd(standIn);
+            } else if (drop.getStamp() < home.state().forgotten()) {
+                fail(Wire.failure(Failure.Code.CONFLICT, "it was last asked for longer ago than notes.retention-ms"));
+            } else if (earlier != null && earlier.getRun() != 0) {
+                await(resume(home, earlier));
+            } else if (run != null) {
+                run.want(drop);
+                await(run);
+            } else {
+                runs.values().removeIf(DropRun::hasEnded);
+                if (runs.size() >= MAX_RUNS) {
+                    fail(TOO_MANY);
+                    return;
+                }
+                run = DropRun.begin(calls, home, drop);
+                runs.put(home.layer(), run);
+                await(run);
+            }
+        }
+
+        /** Of this drop, or of one that does its work. */
+        private void awaitEnd(@Nullable Cut cut) {
+            if (cut == null || cut.getCleared() != 0) {
+                boolean own = cut != null && cut.getDrop().getId() == drop.getId();
+                answer(DropReply.newBuilder().setDrop(drop).setDone(true).setDeleted(own ? cut.getDeleted() : 0));
+            } else if (cut.getRun() == 0) {
+                version2.join(cut.getDrop(), home, reply);
+            } else {
+                await(resume(home, cut));
+            }
+        }
+
+        private void await(DropRun run) {
+            Runnable again = this::serve;
+            run.watch(again);
+            services.loop().schedule(Math.max(0, reportNanos - services.loop().nanos()), () -> {
+                if (run.unwatch(again)) {
+                    report(run);
+                }
+            });
+        }
+
+        /** A drop that waits to begin gets a new stamp, or it would in time be older than its home remembers. */
+        private void report(DropRun run) {
+            if (!home.isCurrent()) {
+                fail(home.replica().notLeader());
+                return;
+            }
+            boolean waits = drop.getCloses() && home.cuts().doingWorkOf(drop) == null;
+            long stamp = waits ? Math.max(drop.getStamp(), home.nextStamp()) : drop.getStamp();
+            answer(run.progress().setDrop(drop.toBuilder().setStamp(stamp)));
+        }
+
+        private void answer(DropReply.Builder answer) {
+            reply.accept(Message.newBuilder().setDropReply(answer));
+        }
+
+        void fail(Failure failure) {
+            reply.accept(Message.newBuilder().setFailure(failure));
+        }
     }
 }

@@ -25,8 +25,9 @@ import java.util.function.LongConsumer;
 record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
     void handle(DropStepRequest request, Consumer<Message.Builder> reply) {
         Key key = Wire.key(request.getKey());
-        if (RangeKind.of(key)
-                != (request.getStep().getKind() == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
+        DropStep.Kind kind = request.getStep().getKind();
+        if (kind != DropStep.Kind.ASK
+                && RangeKind.of(key) != (kind == DropStep.Kind.ERASE ? RangeKind.GROUND : RangeKind.HOME)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a step for a range of this kind"));
             return;
         }
@@ -78,19 +79,33 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             reply.accept(Message.newBuilder().setFailure(obstacle));
             return;
         }
-        // A cut that waits for the ground is asked about again and again, which needs no entry.
-        DropStepReply known =
-                step.getKind() == DropStep.Kind.CUT ? ((HomeState) replica.state()).report(step.getDrop()) : null;
-        if (known != null && (known.hasCut() || request.getOnlyAsk())) {
+        Runnable lost = () -> reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
+        if (step.getKind() == DropStep.Kind.ASK) {
+            leader.confirm(() -> answer.accept(report(replica, step)), lost);
+            return;
+        }
+        // A step that waits for the ground is asked about again and again, which needs no entry.
+        DropStepReply known = report(replica, step);
+        boolean repeat = switch (step.getKind()) {
+            case CLOSE -> known.hasCut();
+            case CUT -> step.getRun() == 0 && (known.hasCut() || request.getOnlyAsk());
+            default -> false;
+        };
+        if (repeat) {
             answer.accept(known);
             return;
         }
-        Runnable lost = () -> reply.accept(Message.newBuilder().setFailure(replica.notLeader()));
         Command command = Command.newBuilder()
                 .setDrop(step.toBuilder().setClock(services.clock().now()))
                 .build();
         if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
             lost.run();
         }
+    }
+
+    private static DropStepReply report(Replica replica, DropStep step) {
+        return replica.state() instanceof HomeState home
+                ? home.report(step)
+                : DropStepReply.newBuilder().setSpan(Wire.of(replica.span())).build();
     }
 }

@@ -3,10 +3,14 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.HomeState;
+import dev.meander.server.home.LayerCuts;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskProgress;
@@ -16,19 +20,11 @@ import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The home that owns a layer's key, for one term of this server's lead. Its log puts the layer's drops in order. */
-record LayerHome(
-        Services services,
-        RollbackDetector rollback,
-        Replica replica,
-        Leadership leader,
-        Reservations reservations,
-        String layer) {
-    /** The cluster version that has {@code DropStep.first} and {@code DropStep.since}. */
-    private static final int RENEWS_CUTS = 2;
-
-    /** A recovery holds all homes, and may undo their cuts. No run may outlive that. */
+record LayerHome(Services services, RollbackDetector rollback, Replica replica, Leadership leader, String layer) {
+    /** False also while a recovery holds it. */
     @SuppressWarnings("ReferenceEquality") // the very same term
     boolean isCurrent() {
         return replica.leadership().orElse(null) == leader
@@ -36,82 +32,69 @@ record LayerHome(
                 && replica.span().contains(LayerNames.homeKey(layer));
     }
 
-    /** Whether all servers know tracked and backdated cuts, and none would take a question about a cut for an order. */
-    boolean tracksCuts() {
-        return services.version().current() >= RENEWS_CUTS;
-    }
-
-    /** How far its voters' disks have got. Empty among servers that would not know what to do with that. */
+    /** How far its voters' disks have got. */
     List<DiskProgress> disks() {
-        return tracksCuts() ? rollback.progressOf(List.of(replica.raft().members())) : List.of();
+        return rollback.progressOf(List.of(replica.raft().members()));
     }
 
-    /** A new drop, which none has overtaken yet. */
+    /** A new drop. Its stamp is above that of every drop whose cut is chosen. */
     Drop name() {
         return Drop.newBuilder()
                 .setLayer(layer)
                 .setId(services.loop().random().nextLong())
-                .setStamp(Math.max(services.clock().now(), state().lastCut(layer) + 1))
+                .setStamp(nextStamp())
+                .setCloses(isUpgraded())
                 .build();
     }
 
-    /** For a caller whose drop was overtaken. */
-    Drop nameAgain() {
-        Drop drop = name();
-        reservations.reserve(drop, leader);
-        return drop;
+    long nextStamp() {
+        return Math.max(services.clock().now(), Math.max(cuts().upTo(layer), state().forgotten()) + 1);
     }
 
     /** No client may take the versions ahead of the clock. */
     boolean admits(Drop drop) {
-        return services.clock().admitsStamp(drop.getStamp()) || drop.getStamp() <= state().lastCut(layer) + 1;
+        return services.clock().admitsStamp(drop.getStamp()) || drop.getStamp() <= nextStamp();
     }
 
-    /** Whether the drop has not begun, and another has since it was named. That one may have ended, so this must never begin, unless it has kept its place. If not overtaken, its cut must be logged at once. */
-    boolean isOvertaken(Drop drop) {
-        return !reservations.take(drop, leader) && state().wouldCut(drop) && state().lastCut(layer) >= drop.getStamp();
+    boolean isUpgraded() {
+        return services.version().current() >= Protocol.SINCE_0_5;
+    }
+
+    @Nullable
+    Failure whyNoDropBegins() {
+        if (cuts().underWay(layer) != null) {
+            return Wire.failure(Failure.Code.UNAVAILABLE, "an earlier drop of the layer has yet to end");
+        }
+        Failure paused = Barriers.whyPaused(replica.descriptor());
+        return paused != null ? paused : leader.obstacle();
     }
 
     /** Whether another drop has ended that restore, so that this one would end a later. */
     boolean comesAfterRestore(Drop drop, long restore) {
-        return restore <= state().meta().getRestoreEnded()
-                && !state().report(drop).hasCut();
-    }
-
-    /** Whether some drop of the layer that was named by this version may yet make a cut. */
-    boolean isCutting(long namedBy) {
-        return reservations.hasAny(layer, namedBy, leader)
-                || state().unfinishedDrops()
-                        .anyMatch(drop -> drop.getLayer().equals(layer) && drop.getStamp() <= namedBy);
+        return restore != 0 && restore <= state().meta().getRestoreEnded() && cuts().named(drop) == null;
     }
 
     /** Logs the step here. Even a repeat is logged, so the reply is of a moment after this call. */
     void log(DropStep.Builder step, Consumer<DropStepReply> taken, Consumer<Failure> failed) {
         Failure obstacle = leader.obstacle();
         if (obstacle != null) {
-            reservations.release(step.getDrop());
             failed.accept(obstacle);
             return;
         }
-        step.setClock(services.clock().now())
-                .setFirst(step.getKind() == DropStep.Kind.CUT
-                        && services.version().current() >= RENEWS_CUTS);
-        Runnable lost = () -> {
-            reservations.release(step.getDrop());
-            failed.accept(replica.notLeader());
-        };
+        Runnable lost = () -> failed.accept(replica.notLeader());
         if (!leader.propose(
                 Command.newBuilder().setDrop(step).build(),
-                result -> {
-                    reservations.release(step.getDrop());
-                    taken.accept((DropStepReply) requireNonNull(result));
-                },
+                result -> taken.accept((DropStepReply) requireNonNull(result)),
                 lost)) {
             lost.run();
         }
     }
 
-    private HomeState state() {
+    LayerCuts cuts() {
+        return state().cuts();
+    }
+
+    HomeState state() {
         return (HomeState) replica.state();
     }
 }

@@ -1,50 +1,35 @@
 /**
- * Drops a layer with three log entries or fewer in each range, however many items it has.
+ * Drops a layer with three log entries or fewer in each range, however many items it has. A drop is one fact: <em>this
+ * layer is deleted up to version V</em>. V is its <b>cut</b>.
  *
  * <ol>
- *   <li><b>Cut.</b> Each home logs a version. Its items of the layer up to that version are deleted from then on, as
- *       writes and gets see it. Their rows stay, so that a write of such a name still takes the old copy off the
- *       ground. The step ends when the ground has followed every change up to the cut.
- *   <li><b>Erase.</b> Each ground range is told all homes' cuts, removes the rows that are under them, and raises its
- *       floor to the highest, which keeps late steps from bringing any back.
- *   <li><b>Clear.</b> Each home removes its rows.
+ *   <li><b>Ask.</b> Every range says that it could take a step, so a drop closes no layer during an outage that has
+ *       already begun.
+ *   <li><b>Close.</b> Each home refuses the layer's writes, and gives its highest version once the ground has followed
+ *       all that it had taken.
+ *   <li><b>Cut.</b> V is the highest of those. Each home logs it, and from then on gives out only higher versions.
+ *   <li><b>Erase.</b> Each ground range removes the layer's rows up to V, and raises its floor to V, which keeps late
+ *       steps from bringing any back.
+ *   <li><b>Clear.</b> Each home removes its rows up to V, and takes the layer's writes again.
  * </ol>
  *
- * <p>So each item is deleted at one point in the order of its home, and until the drop ends it is as any delete that is
- * not yet acknowledged. No write waits for a drop.
+ * <p>All homes are closed at the moment when V is chosen. So every write before the drop has a version up to V, and
+ * every write after it a higher one. The last three steps only apply that fact, and may come late or twice.
  *
- * <p>Every step may come late or twice. A home knows a repeated cut by the drop's id, and refuses one that is older
- * than it remembers, as it does a write. So a {@link dev.meander.server.drop.DropRun} saves nothing, and its successor
- * starts from the beginning. A home whose cut stays uncleared asks for one, so a drop ends even if its client has gone.
- *
- * <p>The home that owns the layer's key runs the drop, and cuts and clears <em>first</em>, before any other. Two things
- * follow.
+ * <p>The home that owns the layer's key, its <b>own home</b>, runs the drop. It closes first, cuts first and clears
+ * last, and has one drop of a layer under way at a time. Its log thus says how far the drop is, and all else follows.
  *
  * <ul>
- *   <li><b>No earlier drop outlives a later one.</b> A drop is reported as done only when the first home has cleared
- *       every drop that was named before its own cut there, and so all their cuts are made. One that was named, but
- *       has no cut there yet, never gets one: its caller, if there still is one, is given a new name, for which
- *       later drops wait a moment ({@link dev.meander.server.drop.Reservations}).
- *   <li><b>A drop reaches every home, however late.</b> While the first home has not cleared, no home has, so none has
- *       forgotten its cut. A home that finds the drop too old gives its highest version. If the first home has still
- *       not cleared after that, the cut is asked for again <em>since</em> that version. Any cut of the drop is cleared
- *       under a higher one, so the home can once more tell a repeat.
+ *   <li><b>A drop ends without its client.</b> Whoever leads the own home carries on with it.
+ *   <li><b>No layer stays closed.</b> A late step may close a home again. So each home that is closed asks the own home,
+ *       and clears by itself if that does not have the drop under way.
+ *   <li><b>A late request deletes nothing more.</b> A drop gets a stamp before it starts. It never begins once a drop of
+ *       the layer with as high a stamp has: that one chooses its cut after this one was asked for, and so does its work.
+ *       Nor does it begin if it is older than the own home remembers.
+ *   <li><b>A recovery makes a drop whole, or calls it off.</b> It applies every cut that any range knows of. A drop with no
+ *       cut has deleted nothing, and is called off, since it may have ended in history that is lost.
  * </ul>
  *
- * <p>A recovery may revive the first home with a cut that it had long cleared, or without one. It then vouches for nothing,
- * and other rules finish the drop.
- *
- * <ul>
- *   <li>Each home keeps the highest stamp of the drops whose cuts it has forgotten, or may have lost when it was revived
- *       itself. A drop above that is new to it.
- *   <li>A home that still cannot tell makes a <em>backdated</em> cut: at the drop's stamp, or at the end of the copy that
- *       it was revived from, if the drop was new to that. An earlier cut of the drop has taken all of that,
- *       so this does no harm twice. It spares what has been written since, so the drop is not reported
- *       as a success. The recovery makes these cuts before the revived homes take writes again.
- *   <li>The recovery also deletes the layer's items that such a home knows nothing of, where the ground has not erased the
- *       drop or any later one of the layer. Those were written before its end.
- *   <li>A drop that any ground has erased, or any home has cleared, has had all its cuts. The recovery itself deletes
- *       what a backdated cut would take from the revived homes, and such items too.
- * </ul>
+ * <p>{@link dev.meander.server.drop.Version2Drops} runs the drops that begin before the cluster is upgraded from 0.4.0.
  */
 package dev.meander.server.drop;

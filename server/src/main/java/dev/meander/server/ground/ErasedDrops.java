@@ -1,31 +1,41 @@
 package dev.meander.server.ground;
 
-import static dev.meander.server.range.Erasures.reaches;
-
 import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Which drops a ground range has erased, for a recovery: see {@code RangeMeta.erased}. */
+/** The latest layers that were dropped, each with a version up to which it is deleted, for a recovery: see {@code RangeMeta.erased}. */
 public final class ErasedDrops {
-    /** Earlier layers share one stamp. */
     private static final int MAX_LAYERS = 64;
 
     private final List<Cut> latest = new ArrayList<>(0);
+
+    /** These two are read only by 0.4.0. */
     private long others;
+
     private final long othersWhenLost;
 
-    ErasedDrops(RangeMeta meta) {
+    public ErasedDrops(RangeMeta meta) {
         others = meta.getErasedDrop();
         othersWhenLost = meta.getErasedDropWhenLost();
         meta.getErasedList().forEach(this::add);
     }
 
+    public void add(String layer, long version) {
+        add(Cut.newBuilder()
+                .setDrop(Drop.newBuilder().setLayer(layer).setStamp(version))
+                .build());
+    }
+
+    /** Each cut of a drop of version 2 is above its stamp. */
     void add(DropStep step) {
-        if (step.getTracked()) {
+        if (step.getRun() != 0) {
+            add(step.getDrop().getLayer(), step.getVersion());
+        } else if (step.getTracked()) {
             add(Cut.newBuilder()
                     .setDrop(step.getDrop())
                     .setFirst(step.getFirst())
@@ -33,7 +43,7 @@ public final class ErasedDrops {
         }
     }
 
-    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+    public RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return meta.addAllErased(latest).setErasedDrop(others).setErasedDropWhenLost(othersWhenLost);
     }
 
@@ -48,5 +58,9 @@ public final class ErasedDrops {
         if (latest.size() > MAX_LAYERS) {
             others = Math.max(others, latest.removeFirst().getDrop().getStamp());
         }
+    }
+
+    private static boolean reaches(Drop one, Drop other) {
+        return one.getLayer().equals(other.getLayer()) && one.getStamp() >= other.getStamp();
     }
 }

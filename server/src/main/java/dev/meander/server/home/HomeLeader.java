@@ -8,6 +8,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.wire.Cut;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
@@ -77,6 +78,11 @@ final class HomeLeader {
             early.add(request);
             return;
         }
+        Cut drop = state.cuts().closing(request.name);
+        if (drop != null) {
+            request.reply.accept(failed(whyClosed(request.name, drop)));
+            return;
+        }
         Turn turn = turns.get(request.name);
         if (turn == null) {
             turn = new Turn(this, request.name);
@@ -85,6 +91,15 @@ final class HomeLeader {
         } else {
             turn.enqueue(request);
         }
+    }
+
+    /** Writes wait in their clients. Beside a drop that lasts longer than any failover, they would only pile up there. */
+    private Failure whyClosed(ItemName name, Cut drop) {
+        Failure closed = LayerCuts.closed(name);
+        long closedNanos = 1000 * (services.clock().now() - drop.getDrop().getStamp());
+        return closedNanos > services.map().failover().catchUpNanos()
+                ? closed.toBuilder().setCode(Failure.Code.UNAVAILABLE).build()
+                : closed;
     }
 
     /** Takes up what had to wait for the log. */

@@ -183,9 +183,13 @@ public final class HomeState implements RangeState {
         return cuts.covers(name, version);
     }
 
+    public LayerCuts cuts() {
+        return cuts;
+    }
+
     /** Those whose rows this home has yet to clear. */
     public Stream<Drop> unfinishedDrops() {
-        return cuts.unfinished();
+        return cuts.underWay().stream().map(Cut::getDrop);
     }
 
     /** The highest version that a drop of the layer has deleted, as far as this home remembers, or 0. */
@@ -193,31 +197,23 @@ public final class HomeState implements RangeState {
         return cuts.upTo(layer);
     }
 
-    /** Whether the drop is surely new to this home. */
-    public boolean wouldCut(Drop drop) {
-        return wouldCut(drop, 0);
-    }
-
-    /** A cut is cleared under a version above its stamp and above {@code since}, so one that is forgotten fails this test. */
-    private boolean wouldCut(Drop drop, long since) {
-        return cuts.of(drop) == null && Math.max(drop.getStamp(), since) >= forgotten;
-    }
-
-    /** How far this home is with the drop. Needs no rows. */
-    public DropStepReply report(Drop drop) {
+    /** How far this home is with the step's drop. Needs no rows. */
+    public DropStepReply report(DropStep step) {
         DropStepReply.Builder reply =
                 DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
-        Cut cut = cuts.of(drop);
+        Cut cut = cuts.of(step.getDrop(), step.getRun());
         if (cut != null) {
+            long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
             reply.setCut(cut)
                     .setPending(pending.all().stream()
-                            .anyMatch(each -> each.change.getVersion() <= cut.getVersion()
-                                    && each.name.layer().equals(drop.getLayer())));
+                            .anyMatch(each -> each.change.getVersion() <= upTo
+                                    && each.name.layer().equals(cut.getDrop().getLayer())));
         }
         return reply.build();
     }
 
-    long forgotten() {
+    /** It has forgotten its receipts, and the cuts that it has cleared, up to this version. */
+    public long forgotten() {
         return forgotten;
     }
 
@@ -289,7 +285,7 @@ public final class HomeState implements RangeState {
         }
         if (command.hasDrop()) {
             take(command.getDrop(), changes);
-            return report(command.getDrop().getDrop());
+            return report(command.getDrop());
         }
         HomeBatch batch = command.getHome();
         rows.pin(List.of());
@@ -316,50 +312,45 @@ public final class HomeState implements RangeState {
     }
 
     private void take(DropStep step, Changes changes) {
-        Drop drop = step.getDrop();
-        Cut cut = cuts.of(drop);
-        if (step.getBackdated()) {
-            if (cut == null) {
-                long version = cuts.backdatedVersion(step);
-                highestVersion = Math.max(highestVersion, version);
-                cuts.put(Cut.newBuilder()
-                        .setDrop(drop)
-                        .setVersion(version)
-                        .setBackdated(true)
-                        .build());
-                if (step.getEndsRestore()) {
-                    fence.endUpTo(version);
-                }
-            }
-        } else if (step.getKind() == DropStep.Kind.CUT
-                && (wouldCut(drop, step.getSince()) || (step.getTracked() && cuts.isNew(drop)))) {
-            long version = nextVersion(Math.max(step.getClock(), drop.getStamp() + 1));
-            cuts.put(Cut.newBuilder()
-                    .setDrop(drop)
-                    .setVersion(version)
-                    .setFirst(step.getFirst())
-                    .setTracked(step.getFirst() || step.getTracked())
-                    .build());
-            if (step.getEndsRestore()) {
-                fence.end(version);
-            }
-        } else if (step.getKind() == DropStep.Kind.CLEAR && cut != null && cut.getCleared() == 0) {
-            LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
-            table().clear(clearing, changes);
-            clearing.finish(span);
-            items -= clearing.items;
-            bytes -= clearing.nameBytes;
-            expiring -= clearing.expiring;
-            if (counts != null) {
-                counts.add(drop.getLayer(), -clearing.items);
-            }
-            cuts.put(cut.toBuilder()
-                    .setCleared(nextVersion(0))
-                    .setDeleted(cut.getDeleted() + clearing.items)
-                    .setTracked(step.getTracked())
-                    .build());
-            rows.changedBefore(highestVersion);
+        if (step.hasOwnHome() && !Wire.span(step.getOwnHome()).equals(span)) {
+            return;
         }
+        if (step.getKind() == DropStep.Kind.CLEAR) {
+            clear(step, changes);
+        } else if (step.getRun() == 0) {
+            highestVersion = cuts.version2.take(step, highestVersion, forgotten, fence);
+        } else if (cuts.take(step, span, forgotten)) {
+            highestVersion = Math.max(highestVersion, step.getVersion());
+            if (step.getEndsRestore()) {
+                fence.endUpTo(step.getVersion());
+            }
+        }
+    }
+
+    private void clear(DropStep step, Changes changes) {
+        Cut cut = cuts.of(step.getDrop(), step.getRun());
+        if (cut == null || cut.getCleared() != 0) {
+            return;
+        }
+        if (cut.getRun() != 0 && cut.getVersion() == 0) {
+            cuts.remove(cut);
+            return;
+        }
+        LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
+        table().clear(clearing, changes);
+        clearing.finish(span);
+        items -= clearing.items;
+        bytes -= clearing.nameBytes;
+        expiring -= clearing.expiring;
+        if (counts != null) {
+            counts.add(cut.getDrop().getLayer(), -clearing.items);
+        }
+        cuts.put(cut.toBuilder()
+                .setCleared(nextVersion(0))
+                .setDeleted(cut.getDeleted() + clearing.items + step.getDeleted())
+                .setTracked(step.getTracked())
+                .build());
+        rows.changedBefore(highestVersion);
     }
 
     private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
@@ -367,6 +358,9 @@ public final class HomeState implements RangeState {
         HomeRow row = table().get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
             return MISROUTED;
+        }
+        if (cuts.closing(name) != null) {
+            return refusal(LayerCuts.closed(name));
         }
         if (write.getClient() == 0) {
             boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
@@ -533,8 +527,11 @@ public final class HomeState implements RangeState {
         }
         if (mend.getSetBack()) {
             mend.getCutsList().forEach(step -> take(step, changes));
-            cuts.setBack(mend.getMark());
+            cuts.version2.setBack(mend.getMark());
             fence.catchUp(mend.getRestoreOpen(), mend.getRestoreEnded());
+        }
+        if (mend.getMark() != 0) {
+            cuts.callOffUncut();
         }
         // A revived home may lag, and its mark says which items it knew. So that must stay until the last mend.
         boolean comparing = mend.getSetBack() && mend.getMark() == 0;
@@ -550,7 +547,7 @@ public final class HomeState implements RangeState {
     private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
-        cuts.countReplaced(name, old, row);
+        cuts.version2.countReplaced(name, old, row);
         expiring += Long.signum(row.deadline()) - Long.signum(old.deadline());
         if (counts != null) {
             counts.add(name, grown);
@@ -682,9 +679,7 @@ public final class HomeState implements RangeState {
                 .setBytes(totals[1])
                 .setExpiring(totals[2])
                 .clearCuts()
-                .addAllCuts(cuts.all().stream()
-                        .map(cut -> cut.toBuilder().clearDeleted().build())
-                        .toList())
+                .addAllCuts(cuts.splitOff(new Span(from, span.end())))
                 .clearPending()
                 .addAllPending(pending.all().stream()
                         .filter(each -> !each.name.homeKey().isBefore(from))

@@ -2,102 +2,166 @@ package dev.meander.server.home;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Wire;
+import dev.meander.server.ground.ErasedDrops;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one home knows of the drops of layers. A <em>cut</em> deletes the layer's items up to a version. It is kept for
- * as long as a receipt, to tell a repeat of its drop, or of a write whose receipt went with its row.
+ * What one home knows of the drops of layers: see {@code dev.meander.server.drop}. A cleared cut is kept for as long as a
+ * receipt, to tell a repeat of its drop, or of a write whose receipt went with its row.
  */
 public final class LayerCuts {
     private final ListMultimap<String, Cut> byLayer = LinkedListMultimap.create();
 
-    /** See {@code RangeMeta.forgotten_drop}. */
-    private long forgottenDrop;
+    /** The latest of the cuts that are no longer kept, for a recovery. */
+    private final ErasedDrops earlier;
 
-    private final long markWhenLost;
-    private long forgottenDropWhenLost;
+    final Version2Cuts version2;
 
     public LayerCuts(RangeMeta meta) {
-        markWhenLost = meta.getMarkWhenLost();
-        forgottenDropWhenLost = meta.getForgottenDropWhenLost();
         meta.getCutsList().forEach(this::put);
-        forgottenDrop = meta.getForgottenDrop();
+        earlier = new ErasedDrops(meta);
+        version2 = new Version2Cuts(this, meta);
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        return meta.addAllCuts(all())
-                .setForgottenDrop(forgottenDrop)
-                .setMarkWhenLost(markWhenLost)
-                .setForgottenDropWhenLost(forgottenDropWhenLost);
-    }
-
-    /** Of a tracked drop: whether this home has never cut for it, nor for a later one of the layer. */
-    boolean isNew(Drop drop) {
-        return drop.getStamp() > Math.max(forgottenDrop, upTo(drop.getLayer()));
-    }
-
-    /** As {@link #isNew}, of the copy that this home was revived from. */
-    public boolean wasNewWhenLost(Drop drop) {
-        return drop.getStamp() > Math.max(forgottenDropWhenLost, upTo(drop.getLayer()));
-    }
-
-    /** If the copy that this home was revived from had not cut for the drop, any cut that was lost came after all that it holds. */
-    long backdatedVersion(DropStep step) {
-        Drop drop = step.getDrop();
-        boolean newWhenLost = step.getTracked() && wasNewWhenLost(drop);
-        return Math.max(drop.getStamp(), newWhenLost ? markWhenLost : 0);
-    }
-
-    /** The receipts of the dropped rows go with them up to this version, and later ones expire as usual. */
-    static long clearsReceiptsUpTo(Cut cut) {
-        return cut.getDrop().getStamp() - Clocks.DROP_GRACE_MICROS;
+        return version2.describe(earlier.describe(meta)).addAllCuts(all());
     }
 
     List<Cut> all() {
         return List.copyOf(byLayer.values());
     }
 
+    /** Those that are not cleared. */
+    public List<Cut> underWay() {
+        return byLayer.isEmpty()
+                ? List.of()
+                : byLayer.values().stream().filter(cut -> cut.getCleared() == 0).toList();
+    }
+
+    public @Nullable Cut underWay(String layer) {
+        return find(layer, cut -> cut.getCleared() == 0);
+    }
+
+    /** The drop that keeps the item's layer closed to writes, if any. */
     @Nullable
-    Cut of(Drop drop) {
-        return byLayer.get(drop.getLayer()).stream()
-                .filter(cut -> cut.getDrop().equals(drop))
-                .findAny()
-                .orElse(null);
+    Cut closing(ItemName name) {
+        return byLayer.isEmpty() ? null : find(name.layer(), cut -> cut.getCleared() == 0 && cut.getRun() != 0);
+    }
+
+    /** Clients send a write again that is turned away like this. */
+    static Failure closed(ItemName name) {
+        return Wire.failure(
+                Failure.Code.NOT_SENT,
+                LayerNames.CLOSED,
+                "the layer " + name.layer() + " takes no writes until its drop has ended");
+    }
+
+    /** The one that a step of this drop and run belongs to. */
+    @Nullable
+    Cut of(Drop drop, long run) {
+        return find(
+                drop.getLayer(),
+                cut -> cut.getRun() == run && (run != 0 || cut.getDrop().equals(drop)));
+    }
+
+    /** The one that a caller asks for, under whatever stamp. */
+    public @Nullable Cut named(Drop drop) {
+        return find(drop.getLayer(), cut -> cut.getDrop().getId() == drop.getId());
+    }
+
+    /** In the layer's own home: the drop itself if it has begun, or else one that was not asked for earlier. */
+    public @Nullable Cut doingWorkOf(Drop drop) {
+        Cut own = named(drop);
+        return own != null
+                ? own
+                : find(
+                        drop.getLayer(),
+                        cut -> cut.getRun() != 0 && cut.getDrop().getStamp() >= drop.getStamp());
+    }
+
+    private @Nullable Cut find(String layer, Predicate<Cut> test) {
+        return byLayer.get(layer).stream().filter(test).findFirst().orElse(null);
     }
 
     /** In place of any of the same drop. */
     void put(Cut cut) {
-        List<Cut> cuts = byLayer.get(cut.getDrop().getLayer());
-        cuts.removeIf(old -> old.getDrop().equals(cut.getDrop()));
-        cuts.add(cut);
+        remove(of(cut.getDrop(), cut.getRun()));
+        byLayer.put(cut.getDrop().getLayer(), cut);
+    }
+
+    void remove(@Nullable Cut cut) {
+        if (cut != null) {
+            byLayer.remove(cut.getDrop().getLayer(), cut);
+        }
+    }
+
+    /**
+     * Takes a step that closes or cuts, and says whether it was new. In the layer's own home, only the step by which that
+     * begins a drop can add one: a late step would have it run the drop again.
+     *
+     * @param forgotten the home has forgotten the cuts that it cleared up to this version
+     */
+    boolean take(DropStep step, Span home, long forgotten) {
+        Drop drop = step.getDrop();
+        Cut known = of(drop, step.getRun());
+        boolean isNew = known != null
+                ? known.getVersion() == 0 && step.getVersion() != 0
+                : !home.contains(LayerNames.homeKey(drop.getLayer())) || begins(step, forgotten);
+        if (isNew) {
+            put(Cut.newBuilder()
+                    .setDrop(drop)
+                    .setRun(step.getRun())
+                    .setVersion(step.getVersion())
+                    .build());
+        }
+        return isNew;
+    }
+
+    private boolean begins(DropStep step, long forgotten) {
+        Drop drop = step.getDrop();
+        return step.hasOwnHome()
+                && step.getKind() == DropStep.Kind.CLOSE
+                && underWay(drop.getLayer()) == null
+                && doingWorkOf(drop) == null
+                && drop.getStamp() >= forgotten;
+    }
+
+    /** For a recovery: the drops that have no cut yet may have ended in history that is lost. */
+    void callOffUncut() {
+        all().stream().filter(cut -> cut.getRun() != 0 && cut.getVersion() == 0).forEach(this::remove);
+    }
+
+    /** Those for the right part of a split. A count of items stays with one part: the layer's own, or else the left. */
+    List<Cut> splitOff(Span right) {
+        List<Cut> before = all();
+        Predicate<Cut> countMoves = cut -> cut.getRun() != 0
+                && right.contains(LayerNames.homeKey(cut.getDrop().getLayer()));
+        before.stream()
+                .filter(countMoves)
+                .forEach(cut -> put(cut.toBuilder().clearDeleted().build()));
+        return before.stream()
+                .map(cut -> countMoves.test(cut)
+                        ? cut
+                        : cut.toBuilder().clearDeleted().build())
+                .toList();
     }
 
     /** Whether a drop has deleted this version of the item. */
     public boolean covers(ItemName name, long version) {
-        return !byLayer.isEmpty() && byLayer.get(name.layer()).stream().anyMatch(cut -> version <= cut.getVersion());
-    }
-
-    /**
-     * A dropped item whose row is replaced will not be there to count when its cut is cleared. A cut of cluster version 1
-     * leaves it out, as on servers of 0.3.0.
-     */
-    void countReplaced(ItemName name, HomeRow old, HomeRow row) {
-        if (byLayer.isEmpty() || !old.exists() || (row.exists() && covers(name, row.version()))) {
-            return;
-        }
-        byLayer.get(name.layer()).stream()
-                .filter(cut -> cut.getTracked() && cut.getCleared() == 0 && old.version() <= cut.getVersion())
-                .findFirst()
-                .ifPresent(cut ->
-                        put(cut.toBuilder().setDeleted(cut.getDeleted() + 1).build()));
+        long cut = upTo(name);
+        return cut != 0 && version <= cut;
     }
 
     /** The highest version that a drop has deleted in the item's layer, or 0. */
@@ -105,47 +169,32 @@ public final class LayerCuts {
         return byLayer.isEmpty() ? 0 : upTo(name.layer());
     }
 
-    long upTo(String layer) {
+    public long upTo(String layer) {
         return byLayer.get(layer).stream().mapToLong(Cut::getVersion).max().orElse(0);
     }
 
-    /**
-     * Whether a write of this stamp is from before a drop, which it would outlive, and which may have cleared its receipt.
-     * A cut of cluster version 1 counts only once it is cleared, as on servers of 0.3.0.
-     */
+    /** The receipts of the dropped rows go with them up to this version, and later ones expire as usual. */
+    static long clearsReceiptsUpTo(Cut cut) {
+        return cut.getDrop().getStamp() - Clocks.DROP_GRACE_MICROS;
+    }
+
+    /** Whether a write of this stamp is from before a drop, which it would outlive, and which may have cleared its receipt. */
     boolean outdates(ItemName name, long stamp) {
         return !byLayer.isEmpty()
                 && byLayer.get(name.layer()).stream()
-                        .filter(cut -> cut.getCleared() != 0 || cut.getTracked() || cut.getBackdated())
+                        .filter(cut -> cut.getCleared() != 0 || Version2Cuts.outdatesAtOnce(cut))
                         .anyMatch(cut -> stamp < clearsReceiptsUpTo(cut));
-    }
-
-    Stream<Drop> unfinished() {
-        return byLayer.values().stream().filter(cut -> cut.getCleared() == 0).map(Cut::getDrop);
-    }
-
-    /**
-     * The home has been revived, and may lack any cut up to this version. And a cut may stand uncleared here, though other
-     * homes have long cleared and forgotten theirs.
-     */
-    void setBack(long version) {
-        forgottenDrop = Math.max(forgottenDrop, version);
-        all().stream()
-                .filter(Cut::getFirst)
-                .forEach(cut -> put(cut.toBuilder().clearFirst().build()));
     }
 
     /** The home has forgotten its receipts up to this version. */
     void forget(long version) {
         for (Cut cut : all()) {
             if (cut.getCleared() != 0 && cut.getCleared() <= version) {
-                byLayer.remove(cut.getDrop().getLayer(), cut);
-                forgottenDrop =
-                        Math.max(forgottenDrop, cut.getTracked() ? cut.getDrop().getStamp() : 0);
-                if (cut.getVersion() <= markWhenLost) {
-                    // The copy did have it, however long the recovery takes.
-                    forgottenDropWhenLost =
-                            Math.max(forgottenDropWhenLost, cut.getDrop().getStamp());
+                remove(cut);
+                if (cut.getRun() == 0) {
+                    version2.forgot(cut);
+                } else {
+                    earlier.add(cut.getDrop().getLayer(), cut.getVersion());
                 }
             }
         }

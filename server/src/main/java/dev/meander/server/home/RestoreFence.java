@@ -36,11 +36,6 @@ public final class RestoreFence {
         ended = meta.getRestoreEnded();
     }
 
-    /** Whether the cuts of a drop of this layer, made now, must end a restore. */
-    public static boolean isEndedByDrop(String layer, Services services) {
-        return layer.equals(LayerNames.RESTORE);
-    }
-
     /** Why the write must not be logged, or null. */
     static @Nullable Failure whyNotLogged(Write write, Services services) {
         if (write.getRestore() == 0) {
@@ -64,12 +59,12 @@ public final class RestoreFence {
         return null;
     }
 
-    /** Also ends any that began before this version, and has yet to write here. */
+    /** For a cut of version 2, which is never late. */
     void end(long version) {
         endUpTo(Math.max(version, open));
     }
 
-    /** For a cut that is backdated, after which another restore may have begun. */
+    /** Ends those that began by this version. Another may have begun since. */
     void endUpTo(long version) {
         ended = Math.max(ended, version);
         open = open > ended ? open : 0;

@@ -84,14 +84,15 @@ public interface RangeState {
     }
 
     /** That of the ground range which two neighbours merge into. */
-    static RangeMeta merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys) {
+    static RangeMeta merged(RangeMeta left, RangeMeta right) {
         return RangeMeta.newBuilder()
                 .setItems(left.getItems() + right.getItems())
                 .setBytes(left.getBytes() + right.getBytes())
                 .setMark(Math.max(left.getMark(), right.getMark()))
                 .setForgotten(Math.min(left.getForgotten(), right.getForgotten()))
                 .setFloor(Math.max(left.getFloor(), right.getFloor()))
-                .addAllErased(Erasures.merged(left, leftKeys, right, rightKeys))
+                .addAllErased(left.getErasedList())
+                .addAllErased(right.getErasedList())
                 .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
                 .build();
     }

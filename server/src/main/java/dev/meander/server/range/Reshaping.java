@@ -84,8 +84,7 @@ final class Reshaping {
 
         Replica right = requireNonNull(table.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
         checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
-        RangeMeta meta = RangeState.merged(
-                left.state().meta(), left.span(), right.state().meta(), right.span());
+        RangeMeta meta = RangeState.merged(left.state().meta(), right.state().meta());
 
         left.state().save(persistence.changes());
         right.state().save(persistence.changes());

@@ -45,12 +45,7 @@ final class EvidencePage implements Disk.RowReader {
         cuts = new LayerCuts(meta);
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
-        page.setFloorWhenLost(meta.getFloorWhenLost())
-                .setErasedDrop(meta.getErasedDrop())
-                .setErasedDropWhenLost(meta.getErasedDropWhenLost());
-        meta.getCutsList().stream()
-                .filter(cut -> cut.getTracked() && cut.getCleared() == 0)
-                .forEach(page::addUnfinished);
+        page.setFloorWhenLost(meta.getFloorWhenLost());
     }
 
     RecoveryReply.Builder page() {

@@ -12,16 +12,11 @@ import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
-import dev.meander.server.home.HomeState;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.ReplicaAdmin;
 import dev.meander.server.range.SavedState;
-import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
-import dev.meander.wire.Command;
 import dev.meander.wire.Copy;
-import dev.meander.wire.Cut;
-import dev.meander.wire.DropStep;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
@@ -33,7 +28,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Answers a survey: which copies this server can read, and which ranges it leads. */
 final class Surveyor {
@@ -93,9 +87,6 @@ final class Surveyor {
                     Iterables.concat(List.of(found.record), tail.absorbed()).iterator(),
                     () -> {
                         if (found.copy.getDamagedCount() > 0) {
-                            found.copy.addAllCuts(cutsOf(found.record, tail));
-                            found.copy.setForgottenDrop(found.record.getMeta().getForgottenDrop());
-                            found.copy.setMark(found.record.getMeta().getMark());
                             found.copy.addAllPatches(tail.patches());
                         }
                         survey.addCopies(found.copy);
@@ -108,26 +99,6 @@ final class Surveyor {
             return;
         }
         done.accept(survey);
-    }
-
-    /** With those that its log may make. */
-    private List<Cut> cutsOf(ReplicaRecord record, Tail tail) {
-        Stream<Cut> logged = tail.commands().stream()
-                .filter(command -> command.hasDrop() && command.getDrop().getKind() == DropStep.Kind.CUT)
-                .map(command -> leastCut(record, command.getDrop()));
-        return Stream.concat(record.getMeta().getCutsList().stream(), logged).toList();
-    }
-
-    /**
-     * The true version depends on the lost rows, and the entry may be a deposed leader's, whose clock is past it. But any
-     * first cut is above what the copy has applied. A repeat gets no version, unless the copy remembers the cut.
-     */
-    private Cut leastCut(ReplicaRecord record, DropStep step) {
-        HomeState home = (HomeState) replicas.states().create(Wire.span(record.getRange()), record.getMeta());
-        home.apply(Command.newBuilder().setDrop(step.toBuilder().clearClock()).build(), new Changes());
-        return home.report(step.getDrop()).getCut().toBuilder()
-                .setDrop(step.getDrop())
-                .build();
     }
 
     /** @param records the copy's own, and those that its log absorbs */

@@ -86,10 +86,7 @@ final class TailReplay {
             left.save(changes);
             right.save(changes);
             Span span = Wire.span(command.getMerge());
-            RangeState merged = factory.create(
-                    span,
-                    RangeState.merged(
-                            left.meta(), new Span(start, border), right.meta(), new Span(border, span.end())));
+            RangeState merged = factory.create(span, RangeState.merged(left.meta(), right.meta()));
             merged.takeOver(left, right);
             states.put(start, merged);
         } else if (command.hasSteps() && at(start) instanceof GroundState ground) {

@@ -102,7 +102,8 @@ class HomeDropTest {
 
         assertThat(again.getDeleted()).isTrue();
         assertThat(again.getOrigin()).isEqualTo(5);
-        assertThat(home.report(DROP).getPending()).isFalse();
+        assertThat(home.report(DropStep.newBuilder().setDrop(DROP).build()).getPending())
+                .isFalse();
         assertThat(home.items()).isZero();
     }
 

@@ -32,13 +32,14 @@ class LayerCutsTest {
         cuts.forget(60);
 
         assertThat(cuts.all()).isEmpty();
-        assertThat(cuts.backdatedVersion(AGAIN)).isEqualTo(10);
-        assertThat(new LayerCuts(cuts.describe(RangeMeta.newBuilder()).build()).backdatedVersion(AGAIN))
+        assertThat(cuts.version2.backdatedVersion(AGAIN)).isEqualTo(10);
+        assertThat(new LayerCuts(cuts.describe(RangeMeta.newBuilder()).build()).version2.backdatedVersion(AGAIN))
                 .isEqualTo(10);
     }
 
     @Test
     void oneWhoseCopyHadNoCutDoes() {
-        assertThat(new LayerCuts(revived.build()).backdatedVersion(AGAIN)).isEqualTo(50);
+        assertThat(new LayerCuts(revived.build()).version2.backdatedVersion(AGAIN))
+                .isEqualTo(50);
     }
 }

@@ -51,8 +51,13 @@ public final class PendingWrite {
     /** Its last attempt was refused as overloaded. */
     boolean overloaded;
 
-    /** Its last attempt was refused for its stamp. */
-    boolean misstamped;
+    /** Its last attempt was refused for its stamp or for a drop of its layer, and so by a home that was working. */
+    boolean turnedAway;
+
+    /** While its layer is being dropped: how long it has last waited for another attempt, and until when. */
+    long pauseNanos;
+
+    long pausedUntilNanos = Long.MIN_VALUE;
 
     /** The server that has just turned it away, though it leads its home. */
     @Nullable
@@ -131,7 +136,7 @@ public final class PendingWrite {
         last.stamp = stamp;
         last.inDoubt = inDoubt;
         last.overloaded = overloaded;
-        last.misstamped = misstamped;
+        last.turnedAway = turnedAway;
         last.refusal = refusal;
         superseded.subList(0, late).clear();
         deadlineNanos = superseded.isEmpty() ? ownDeadlineNanos : superseded.get(0).ownDeadlineNanos;

@@ -10,6 +10,7 @@ import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writer implements Lanes.Owner {
     private static final long TICK_NANOS = 25_000_000;
+    private static final long MAX_DROP_PAUSE_NANOS = 200_000_000;
     private static final long PING_POLL_NANOS = 500_000;
 
     /** A home may take about an election's time to refuse a write for its ground, since it asks every replica. */
@@ -149,6 +151,8 @@ public final class Writer implements Lanes.Owner {
         } else if (pending.deadlineNanos <= now) {
             expire(pending.takeLate(now), route, now);
             file(pending, now);
+        } else if (now < pending.pausedUntilNanos) {
+            delayed.add(pending);
         } else if (route == null) {
             if (cluster.isHopeless(null)) {
                 refuse(pending, cluster.unavailable(null, ""));
@@ -249,7 +253,7 @@ public final class Writer implements Lanes.Owner {
     private void expire(PendingWrite pending, @Nullable Route route, long now) {
         if (pending.inDoubt) {
             order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, pending.refusal);
-        } else if (pending.misstamped) {
+        } else if (pending.turnedAway) {
             order.fail(pending, ErrorCode.UNAVAILABLE, pending.refusal);
         } else if (pending.overloaded || (pending.stamp == 0 && route != null && lanes.hasLeader(route, now))) {
             order.fail(pending, ErrorCode.OVERLOADED, "the cluster had no room for the write within the timeout");
@@ -271,7 +275,8 @@ public final class Writer implements Lanes.Owner {
         }
         Failure failure = result.getFailure();
         pending.overloaded = failure.getCode() == Failure.Code.OVERLOADED;
-        pending.misstamped = failure.getCode() == Failure.Code.STALE_STAMP;
+        boolean dropping = failure.getCause().equals(LayerNames.CLOSED);
+        pending.turnedAway = dropping || failure.getCode() == Failure.Code.STALE_STAMP;
         if (pending.tour == null || pending.tour.isBestReason(failure)) {
             pending.refusal = failure.getMessage();
         }
@@ -311,7 +316,12 @@ public final class Writer implements Lanes.Owner {
                     delayed.add(pending);
                 }
             }
-            case NOT_SENT -> delayed.add(pending);
+            case NOT_SENT -> {
+                if (dropping) {
+                    awaitDrop(pending);
+                }
+                delayed.add(pending);
+            }
             case OVERLOADED -> {
                 pending.refusedBy = peer;
                 if (pending.caller.isBulk()) {
@@ -329,6 +339,15 @@ public final class Writer implements Lanes.Owner {
                 delayed.add(pending);
             }
         }
+    }
+
+    /** No attempt is made so near the deadline that the write could end in doubt. */
+    private void awaitDrop(PendingWrite pending) {
+        long now = cluster.loop.nanos();
+        pending.tour = null;
+        pending.pauseNanos = Math.min(Math.max(2 * pending.pauseNanos, TICK_NANOS / 2), MAX_DROP_PAUSE_NANOS);
+        pending.pausedUntilNanos =
+                pending.deadlineNanos - now > 2 * pending.pauseNanos ? now + pending.pauseNanos : pending.deadlineNanos;
     }
 
     private void misrouted(PendingWrite pending, Peer peer, Failure failure) {

@@ -8,10 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.Copy;
 import dev.meander.wire.Losses;
-import dev.meander.wire.RangeDescriptor;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +27,6 @@ final class Harms {
     private final Tally setBack = new Tally();
     private final Tally gone = new Tally();
     private final SpanSet badBlocks = new SpanSet();
-    private final List<Copy> damagedHomes = new ArrayList<>();
     private boolean inherited;
     private long cluster;
     private long serial;
@@ -55,7 +51,6 @@ final class Harms {
         setBack.inherit(saved.getSetBack());
         gone.inherit(saved.getGone());
         saved.getDamagedList().forEach(keys -> badBlocks.add(Wire.span(keys)));
-        damagedHomes.addAll(saved.getDamagedHomesList());
         if (sameLoss && saved.hasCountedTo()) {
             counted = Wire.key(saved.getCountedTo());
         }
@@ -82,23 +77,6 @@ final class Harms {
         return badBlocks;
     }
 
-    /** The home that is founded empty in its place, with this generation, has none of its cuts. */
-    void addDamagedHome(Copy copy, long generation) {
-        changed = true;
-        damagedHomes.add(Copy.newBuilder()
-                .setRange(RangeDescriptor.newBuilder().setSpan(copy.getRange().getSpan()))
-                .addAllCuts(copy.getCutsList())
-                .setForgottenDrop(copy.getForgottenDrop())
-                .setMark(copy.getMark())
-                .setGeneration(generation)
-                .build());
-    }
-
-    /** Also those of interrupted runs, which may not have got to found their homes. */
-    List<Copy> damagedHomes() {
-        return damagedHomes;
-    }
-
     /** Before the items that have been added are mended. They include all with a home key before {@code end}. */
     CompletableFuture<Void> save(Key end) {
         if (!changed) {
@@ -109,13 +87,12 @@ final class Harms {
                 .setSetBack(setBack.toSave())
                 .setGone(gone.toSave())
                 .addAllDamaged(Lists.transform(badBlocks.spans(), Wire::of))
-                .addAllDamagedHomes(damagedHomes)
                 .setCountedTo(Wire.of(Key.max(counted, end))));
     }
 
     /** Once they have been shown. */
     CompletableFuture<Void> forget() {
-        return setBack.count + gone.count == 0 && badBlocks.isEmpty() && damagedHomes.isEmpty()
+        return setBack.count + gone.count == 0 && badBlocks.isEmpty()
                 ? completedFuture(null)
                 : send(Losses.newBuilder());
     }

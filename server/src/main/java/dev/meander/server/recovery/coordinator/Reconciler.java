@@ -20,7 +20,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.recovery.EvidenceOrder;
 import dev.meander.wire.Change;
-import dev.meander.wire.DropStep;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.Place;
@@ -64,7 +63,7 @@ final class Reconciler {
 
     private long highestVersion;
 
-    private final UnfinishedDrops drops;
+    private final DroppedLayers drops = new DroppedLayers();
 
     /**
      * @param revived the keys whose ranges may have gone back in time
@@ -75,7 +74,6 @@ final class Reconciler {
             Session session,
             SpanSet revived,
             SpanSet badBlocks,
-            UnfinishedDrops drops,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -83,7 +81,6 @@ final class Reconciler {
         this.claims = new Claims(session);
         this.revived = revived;
         this.badBlocks = badBlocks;
-        this.drops = drops;
         this.passBytes = passBytes;
         this.progress = progress;
         this.width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), items * ITEM_BYTES / passBytes + 1);
@@ -92,11 +89,6 @@ final class Reconciler {
     /** Of everything that has been read. */
     long highestVersion() {
         return highestVersion;
-    }
-
-    /** For revived homes, before they serve again: a patch would lift its item above the cut. */
-    List<DropStep> backdatedCuts() {
-        return drops.backdatedCuts();
     }
 
     /**
@@ -327,7 +319,7 @@ final class Reconciler {
             }
             // A revival raises the floor, which then tells nothing of the notes.
             boolean raised = Span.GROUND.contains(start) && revived.contains(start);
-            drops.deletions(page, raised).forEach(pass::add);
+            drops.deletions(page).forEach(pass::add);
             marks.put(start, raised ? page.getFloorWhenLost() : page.getMark());
             highestVersion = Math.max(highestVersion, page.getMark());
         });

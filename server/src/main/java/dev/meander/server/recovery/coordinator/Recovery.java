@@ -223,7 +223,6 @@ public final class Recovery {
         return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             Founder founder = new Founder(session, fenced.census);
-            fenced.plan.damagedHomes().forEach(copy -> report.harms.addDamagedHome(copy, founder.generation()));
             return founder.revive(fenced.plan, new Lending(session, fenced.plan, report.harms, passBytes / 4))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
@@ -440,9 +439,7 @@ public final class Recovery {
                     return session.toEachLeader(
                             Span.HOMES,
                             RecoveryRequest.newBuilder()
-                                    .setMend(HomeMend.newBuilder()
-                                            .setMark(mark)
-                                            .addAllCuts(reconciler.backdatedCuts())));
+                                    .setMend(HomeMend.newBuilder().setMark(mark)));
                 })
                 .thenCompose(_ -> leasesOver)
                 .thenCompose(_ -> state.census.allKnow(PendingWrites.SINCE_BUILD)
@@ -474,14 +471,7 @@ public final class Recovery {
                 .mapToLong(Copy::getItems)
                 .sum();
         // Each item is counted at its home and on the ground. Held ground has always been revived.
-        return new Reconciler(
-                session,
-                held(),
-                report.harms.badBlocks(),
-                new UnfinishedDrops(report.harms.damagedHomes()),
-                items / 2,
-                passBytes,
-                progress);
+        return new Reconciler(session, held(), report.harms.badBlocks(), items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

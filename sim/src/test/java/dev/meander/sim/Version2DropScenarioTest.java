@@ -25,7 +25,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
@@ -36,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -45,14 +43,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DropScenarioTest {
+/** Drops in a cluster that has yet to be upgraded, in which each home makes a cut of its own. */
+class Version2DropScenarioTest {
     private static final int BIKES = 40;
 
     /** The drop's deletes are not in the history, so this looks at the items itself. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void noItemEscapesByMovingWhileRangesSplitAndALeaderDies(long seed) {
-        Stage stage = new Stage(seed, 5, Map.of());
+        Stage stage = Stage.atVersion(2, seed, 5, Map.of());
         stage.populate(60);
         stage.put(new Name("lockers", "b0"), stage.town.place());
         stage.split(bike(1).stored().homeKey());
@@ -81,7 +80,7 @@ class DropScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aDropThatMeetsAnOutageIsFinishedWithoutItsClientAndSparesLaterPuts(long seed) {
-        Stage stage = new Stage(seed, 6, Map.of());
+        Stage stage = Stage.atVersion(2, seed, 6, Map.of());
         stage.populate(40);
         Key ground = Stage.key(bike(1), stage.town.place());
         List<Machine> machines = stage.cluster.running();
@@ -166,7 +165,7 @@ class DropScenarioTest {
 
     @Test
     void aDistantCallerIsNotOvertakenForEverByANearOne() {
-        Stage stage = new Stage(1, 3, Map.of());
+        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
         SimClient distant = stage.cluster.addClient(options -> options);
         stage.cluster.network.lag(distant.computer, 100 * MILLIS);
         CompletableFuture<Long> drop = begin(distant, client -> client.dropLayer("bikes"));
@@ -296,53 +295,6 @@ class DropScenarioTest {
         assertEmptied(stage);
     }
 
-    /** Only ground that has lost no history tells such an item from one that was put after its home's cut. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDropTakesWhatWasPatchedUnknownToTheCopyThatItsHomeIsRevivedFrom(boolean groundIsRevived) {
-        Stage stage = withHeldUpDrop();
-        reviveBothHomesAfterUnseenPatches(stage, groundIsRevived);
-        assertEmptied(stage, groundIsRevived);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itDoesSoThoughAnotherLayerWasDroppedMeanwhile(boolean groundIsRevived) {
-        Stage stage = withHeldUpDrop();
-        call(stage, client -> client.dropLayer("scooters")).join();
-        reviveBothHomesAfterUnseenPatches(stage, groundIsRevived);
-        assertEmptied(stage, groundIsRevived);
-    }
-
-    /** The homes have one stamp for all the drops that they have forgotten, so the ground needs a row from since. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itTakesKnownPatchesFromRevivedGroundThoughTheHomeHasForgottenALaterDrop(boolean groundIsQuiet) {
-        Stage stage = withHeldUpDrop();
-        call(stage, client -> client.dropLayer("scooters")).join();
-        stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
-        patchAll(stage);
-        passRetention(stage);
-        passRetention(stage);
-        if (groundIsQuiet) {
-            call(stage, client -> client.dropLayer("lockers")).join();
-        }
-        Stream.of(0, 1, 3, 4).map(stage.cluster.machines::get).forEach(machine -> machine.stop(true));
-        loseSteps(stage, _ -> false);
-        new Operator(stage.cluster).recover();
-        assertEmptied(stage, groundIsQuiet);
-    }
-
-    /** The ground has one stamp for all but the latest layers. */
-    @Test
-    void itDoesSoThoughManyLayersWereDroppedMeanwhile() {
-        Stage stage = withHeldUpDrop();
-        IntStream.rangeClosed(0, 64)
-                .forEach(i -> call(stage, client -> client.dropLayer("l" + i)).join());
-        reviveBothHomesAfterUnseenPatches(stage, false);
-        assertEmptied(stage, true);
-    }
-
     /** The layer's own home remembers the drop. Later on only the ground of Sydney does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -414,169 +366,12 @@ class DropScenarioTest {
         return new Operator(stage.cluster).recover();
     }
 
-    /** That home starts empty, but its damaged copy still tells that it had no cut. */
-    @Test
-    void itDoesSoThoughTheLastCopyOfThatHomeIsDamaged() {
-        Stage stage = withHeldUpDrop();
-        patchAll(stage);
-        recoverWithLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        assertEmptied(stage);
-    }
-
-    /** The cuts are above the drop's stamp, and so are the patches that came before them. */
-    @Test
-    void itDoesSoIfThatHomeHasCutSince() {
-        Stage stage = withHeldUpDrop();
-        patchAll(stage);
-        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
-        loseErasures(stage, _ -> true);
-        recoverWithLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        assertEmptied(stage);
-    }
-
-    /** The second run finds that home empty, and its damaged copy erased. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itDoesSoThoughTheFirstRunIsInterrupted(boolean hasCut) {
-        Stage stage = withHeldUpDrop();
-        patchAll(stage);
-        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
-        if (hasCut) {
-            loseErasures(stage, _ -> true);
-        }
-        passRetention(stage);
-        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        recoverInTwoRuns(stage);
-        assertEmptied(stage);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void whatWasPutAfterTheCutStaysThoughTheFirstRunIsInterrupted(boolean cutIsOnlyLogged) {
-        Stage stage = withHeldUpDrop();
-        patchAll(stage);
-        cutLate(stage, cutIsOnlyLogged);
-        IntStream.range(0, BIKES / 2).forEach(number -> stage.put(bike(number), stage.town.place()));
-        stage.world.runFor(World.SECONDS);
-        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        recoverInTwoRuns(stage);
-        stage.world.runFor(15 * World.SECONDS);
-
-        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
-                .map(hit -> Name.of(hit.item()))
-                .filteredOn(name -> name.layer().equals("bikes"))
-                .containsExactlyInAnyOrderElementsOf(
-                        IntStream.range(0, BIKES / 2).mapToObj(Stage::bike).toList());
-    }
-
-    @Test
-    void itDoesSoThoughTheDamagedCopyHasItsCutOnlyInTheLog() {
-        Stage stage = withHeldUpDrop();
-        patchAll(stage);
-        cutLate(stage, true);
-        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        new Operator(stage.cluster).recover();
-        assertEmptied(stage);
-    }
-
-    /** That log may be a deposed leader's, whose entries are later than the true cut and the puts after it. */
-    @Test
-    void itDoesSoThoughThePatchesAreOnlyThereToo() {
-        Stage stage = withHeldUpDrop();
-        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
-        passRetention(stage);
-        stage.cluster.machines.get(5).drive.checkpointsHang = true;
-        patchAll(stage);
-        loseErasures(stage, _ -> true);
-        stage.world.runFor(10 * World.SECONDS);
-        leaveLastDisk(stage, machine -> machine.drive.damage(Span.HOMES));
-        new Operator(stage.cluster).recover();
-        assertEmptied(stage, true);
-    }
-
-    /** The drop reaches the distant home at last, and no ground. */
-    private static void cutLate(Stage stage, boolean onlyInTheLastLog) {
-        stage.place(Key.FIRST, stage.cluster.machines.subList(3, 6));
-        passRetention(stage);
-        stage.cluster.machines.get(5).drive.checkpointsHang = onlyInTheLastLog;
-        loseErasures(stage, _ -> true);
-        stage.world.runFor(10 * World.SECONDS);
-    }
-
-    private static void recoverInTwoRuns(Stage stage) {
-        stage.cluster.network.setCensor(
-                message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
-        Operator.Run first = new Operator(stage.cluster).begin(true);
-        stage.cluster.await("the new ranges", 120, () -> first.hasSaid("Holding writes"));
-        first.interrupt();
-        loseSteps(stage, _ -> false);
-        stage.world.runFor(10 * World.SECONDS);
-        new Operator(stage.cluster).recover();
-    }
-
-    /** Nothing tells these items from ones that were put after that home's cut. */
-    @Test
-    void itDoesSoThoughNoCopyOfThatHomeIsLeft() {
-        Stage stage = withHeldUpDrop();
-        stage.place(Key.FIRST, stage.cluster.machines.subList(0, 3));
-        patchAll(stage);
-        recoverWithLastDisk(stage, Machine::wipe);
-        assertEmptied(stage, true);
-    }
-
-    private static void recoverWithLastDisk(Stage stage, Consumer<Machine> harm) {
-        passRetention(stage);
-        leaveLastDisk(stage, harm);
-        new Operator(stage.cluster).recover();
-    }
-
-    /** Both homes lose their majority, and the last disk of the distant one is harmed. */
-    private static void leaveLastDisk(Stage stage, Consumer<Machine> harm) {
-        List<Machine> machines = stage.cluster.machines;
-        Stream.of(0, 1, 3, 4, 5).map(machines::get).forEach(machine -> machine.stop(true));
-        harm.accept(machines.get(5));
-        machines.get(5).drive.checkpointsHang = false;
-        machines.get(5).start();
-        loseSteps(stage, _ -> false);
-    }
-
     @Test
     void aDropErasesARangeThatHasAbsorbedOneWhichItHadNotReached() {
         Stage stage = withHeldUpDrop();
         mergeHalfErasedGround(stage, () -> {});
         withoutPlanner(stage);
         assertEmptied(stage);
-    }
-
-    /** The drop ends. The ground then goes back to just after the merge, and the distant home to before its cut. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itsItemsStayAwayIfARecoveryGoesBackToTheMerge(boolean patchesAreLost) {
-        Stage stage = withHeldUpDrop();
-        List<Machine> machines = stage.cluster.machines;
-        List<DiskImage> copies = new ArrayList<>();
-        mergeHalfErasedGround(stage, () -> {
-            copies.add(machines.get(5).drive.image.copy());
-            patchAll(stage);
-            if (!patchesAreLost) {
-                stage.world.runFor(2 * World.SECONDS);
-                copies.set(0, machines.get(5).drive.image.copy());
-            }
-        });
-        copies.add(machines.get(8).drive.image.copy());
-        withoutPlanner(stage);
-        assertEmptied(stage);
-
-        List<Machine> lost = machines.subList(3, 9);
-        lost.forEach(machine -> machine.stop(true));
-        lost.forEach(Machine::wipe);
-        machines.get(5).restore(copies.getFirst());
-        machines.get(8).restore(copies.getLast());
-        lost.forEach(Machine::start);
-        loseSteps(stage, _ -> false);
-        new Operator(stage.cluster).recover();
-
-        assertEmptied(stage, patchesAreLost);
     }
 
     /** The ground moves to three new servers. Only its first range, which has no bikes, erases the drop, and then absorbs the other. */
@@ -610,31 +405,6 @@ class DropScenarioTest {
                                 && from.test(Wire.key(message.getDropStep().getKey())))
                 ? Message.getDefaultInstance()
                 : message);
-    }
-
-    private static void reviveBothHomesAfterUnseenPatches(Stage stage, boolean groundToo) {
-        List<Machine> machines = stage.cluster.machines;
-        if (groundToo) {
-            stage.place(Key.FIRST, machines.subList(0, 3));
-        } else {
-            stage.cluster.startServers(3);
-            stage.world.runFor(5 * World.SECONDS);
-            stage.place(Key.FIRST, machines.subList(6, 9));
-            // The planner's orders reach the leaders on its own server.
-            stage.place(Span.CONTROL.start(), machines.subList(6, 9));
-            for (RangeDescriptor home : stage.cluster.ranges(Span.HOMES)) {
-                int first = Wire.span(home).contains(LayerNames.homeKey("bikes")) ? 0 : 3;
-                stage.place(Wire.span(home).start(), machines.subList(first, first + 3));
-            }
-            stage.world.runFor(2 * World.SECONDS);
-        }
-        machines.get(5).stop(true);
-        patchAll(stage);
-        passRetention(stage);
-        Stream.of(0, 1, 3, 4).map(machines::get).forEach(machine -> machine.stop(true));
-        machines.get(5).start();
-        loseSteps(stage, _ -> false);
-        new Operator(stage.cluster).recover();
     }
 
     /** Its own home goes back to the cut, long after the drop has ended and the layer has been filled again. */
@@ -807,18 +577,6 @@ class DropScenarioTest {
         new Operator(stage.cluster).recover();
     }
 
-    private static void assertEmptied(Stage stage, boolean isKnownIssue) {
-        if (!isKnownIssue) {
-            assertEmptied(stage);
-            return;
-        }
-        stage.world.runFor(15 * World.SECONDS);
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
-    }
-
     private static void assertEmptied(Stage stage) {
         stage.world.runFor(15 * World.SECONDS);
         assertThat(call(stage, client -> client.count("bikes")).join()).isZero();
@@ -828,7 +586,7 @@ class DropScenarioTest {
 
     /** Some bikes have their home on servers that have no part in running the layer's drops. */
     private static Stage withDistantHome(long seed) {
-        Stage stage = new Stage(seed, 6, Map.of());
+        Stage stage = Stage.atVersion(2, seed, 6, Map.of());
         stage.populate(BIKES);
         Key own = LayerNames.homeKey("bikes");
         List<Key> keys = IntStream.range(0, BIKES)

@@ -1,0 +1,80 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Evidence;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The cuts that any range knows of. Each holds for all ranges, so those that have missed a drop get it from the others. */
+final class DroppedLayers {
+    /** By layer, the version up to which it is deleted. */
+    private final Map<String, Long> cuts = new HashMap<>();
+
+    /** Every home must be held. Also tells the revived ones of the restores that they have missed. */
+    CompletableFuture<Void> ask(Session session) {
+        RangeMetas ranges = new RangeMetas();
+        return ranges.ask(session, Span.HOMES)
+                .thenCompose(_ -> ranges.ask(session, Span.GROUND))
+                .thenCompose(_ -> {
+                    for (RecoveryReply range : ranges.in(Span.ALL)) {
+                        range.getMeta().getCutsList().forEach(this::add);
+                        range.getMeta().getErasedList().forEach(this::add);
+                    }
+                    return shareRestores(session, ranges);
+                });
+    }
+
+    /** A drop of version 2 has a cut for each home, and all of them are above its stamp. */
+    private void add(Cut cut) {
+        long version = cut.getRun() == 0 ? cut.getDrop().getStamp() : cut.getVersion();
+        if (version != 0) {
+            cuts.merge(cut.getDrop().getLayer(), version, Math::max);
+        }
+    }
+
+    /** A restore ends with a drop. One that is open only in a copy may have ended since, so it is not passed on. */
+    private CompletableFuture<Void> shareRestores(Session session, RangeMetas ranges) {
+        long open = 0;
+        long ended = cuts.getOrDefault(LayerNames.RESTORE, 0L);
+        for (RecoveryReply home : ranges.in(Span.HOMES)) {
+            open = Math.max(
+                    open, RangeMetas.isRevived(home) ? 0 : home.getMeta().getRestoreOpen());
+            ended = Math.max(ended, home.getMeta().getRestoreEnded());
+        }
+        return open == 0 && ended == 0
+                ? completedFuture(null)
+                : session.toEachLeader(
+                        Span.HOMES,
+                        RecoveryRequest.newBuilder()
+                                .setMend(HomeMend.newBuilder()
+                                        .setRestoreOpen(open)
+                                        .setRestoreEnded(ended)));
+    }
+
+    /** What the cuts say of the page's items. One that was put again must not be set back to before its cut. */
+    List<Evidence> deletions(RecoveryReply page) {
+        List<Evidence> deletions = new ArrayList<>();
+        for (Evidence each : cuts.isEmpty() ? List.<Evidence>of() : page.getEvidenceList()) {
+            Long cut = cuts.get(ItemName.of(each.getName()).layer());
+            if (cut != null && (each.getVersion() <= cut || each.getKind() == Evidence.Kind.HOME)) {
+                deletions.add(Evidence.newBuilder()
+                        .setKind(Evidence.Kind.DELETED)
+                        .setName(each.getName())
+                        .setVersion(cut + 1)
+                        .build());
+            }
+        }
+        return deletions;
+    }
+}
