@@ -6,6 +6,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchReply;
@@ -99,7 +100,9 @@ final class FakeServer {
         Message.Builder reply = Message.newBuilder();
         return switch (request.getBodyCase()) {
             case PING -> reply.setPing(request.getPing());
-            case MAP -> reply.setMapReply(cluster.published.changesSince(request.getMap()));
+            case MAP ->
+                reply.setVersion(Protocol.SERVERS.versions.newest())
+                        .setMapReply(cluster.published.changesSince(request.getMap()));
             case QUERY -> query(request.getQuery());
             case LOCATE -> locate(request.getLocate());
             case SCAN -> scan(request.getScan());

@@ -173,12 +173,13 @@ public final class ClusterMap {
         return !reached.isBefore(Key.CONTROL);
     }
 
-    /** Whether it has a newer descriptor than the other for some key. */
-    public boolean isAheadOf(ClusterMap other) {
-        return other.routes.values().stream()
-                .anyMatch(theirs -> routes(theirs.span).stream()
-                        .anyMatch(own ->
-                                own.range().getGeneration() > theirs.range().getGeneration()));
+    /** Its routes that have a newer descriptor than the other has for some of their keys. */
+    public List<Route> routesAheadOf(ClusterMap other) {
+        return routes.values().stream()
+                .filter(own -> other.routes(own.span).stream()
+                        .anyMatch(theirs ->
+                                own.range().getGeneration() > theirs.range().getGeneration()))
+                .toList();
     }
 
     /** Forgets all that it has heard, and takes the other's word. Positions go on rising. */
@@ -194,6 +195,10 @@ public final class ClusterMap {
     public MapReply changesSince(MapRequest request) {
         MapReply.Builder reply =
                 MapReply.newBuilder().setFeed(feed).setPosition(position).setElectionMs(failover.electionMs());
+        if (request.hasOnlyKey()) {
+            Route route = route(Wire.key(request.getOnlyKey()));
+            return (route == null ? reply : reply.addRanges(route.hint)).build();
+        }
         long since = request.getFeed() == feed ? request.getPosition() : 0;
         for (Map.Entry<Long, Object> change : changes.tailMap(since, false).entrySet()) {
             if (change.getValue() instanceof Server server) {

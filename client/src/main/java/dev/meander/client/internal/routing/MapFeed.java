@@ -43,6 +43,7 @@ public final class MapFeed {
     private final Calls calls;
     private final ClusterMap map;
     private final Peers peers;
+    private final RestoreDetector restores;
     private final List<String> seeds;
     /** Shared by the client's threads. No call is made before it is known. */
     private final AtomicLong cluster;
@@ -51,9 +52,6 @@ public final class MapFeed {
     private int source;
     private volatile Contacts contacts;
     private MapRequest next = MapRequest.getDefaultInstance();
-
-    /** All that a new source has said, until that is a whole map. */
-    private @Nullable ClusterMap told;
 
     private boolean busy;
     private boolean wanted;
@@ -68,6 +66,7 @@ public final class MapFeed {
         this.calls = calls;
         this.map = map;
         this.peers = peers;
+        this.restores = new RestoreDetector(loop, calls, map, () -> serversChanged(map.servers(), source()));
         this.seeds = seeds;
         this.sources = seeds;
         this.cluster = cluster;
@@ -209,6 +208,7 @@ public final class MapFeed {
         failure = null;
         failures = 0;
         learn(address, reply.getMapReply());
+        restores.learn(reply);
         contacts = new Contacts(sources, source);
         if (reply.getMapReply().getMore()) {
             ask();
@@ -223,10 +223,9 @@ public final class MapFeed {
     private void learn(String address, MapReply reply) {
         long before = map.position();
         if (reply.getFeed() != next.getFeed() && before != 0) {
-            told = new ClusterMap(0);
+            restores.sourceChanged();
         }
         map.learn(reply);
-        boolean replaced = takesSourcesWord(reply);
         next = MapRequest.newBuilder()
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())
@@ -235,8 +234,8 @@ public final class MapFeed {
         if (map.position() != before) {
             newsNanos = loop.nanos();
         }
-        if (replaced || reply.getServersCount() > 0) {
-            serversChanged(replaced ? map.servers() : reply.getServersList(), address);
+        if (reply.getServersCount() > 0) {
+            serversChanged(reply.getServersList(), address);
         }
     }
 
@@ -252,28 +251,6 @@ public final class MapFeed {
     private void serversChanged(List<Server> changed, String current) {
         changed.forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
         listSources(current);
-    }
-
-    /**
-     * A cluster that is restored from copies of its disks goes back, and the newest descriptors are then of ranges that
-     * no longer exist. So a new source's whole map replaces one that is ahead of it, as if the client were new. If that
-     * source is only behind, this costs redirects.
-     */
-    private boolean takesSourcesWord(MapReply reply) {
-        ClusterMap theirs = told;
-        if (theirs == null) {
-            return false;
-        }
-        theirs.learn(reply);
-        if (reply.getMore() || !theirs.isWhole()) {
-            return false;
-        }
-        told = null;
-        boolean ahead = map.isAheadOf(theirs);
-        if (ahead) {
-            map.replaceWith(theirs);
-        }
-        return ahead;
     }
 
     private void listSources(String current) {
