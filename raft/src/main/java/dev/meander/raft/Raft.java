@@ -121,9 +121,12 @@ public final class Raft {
 
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */
     public long propose(ByteString command) {
-        return leading() == null || leading().transferring()
-                ? 0
-                : leading().append(LogEntry.newBuilder().setCommand(command));
+        return propose(LogEntry.newBuilder().setCommand(command));
+    }
+
+    /** Likewise, for an entry that has more than a command. It must not change the members. */
+    public long propose(LogEntry.Builder entry) {
+        return leading() == null || leading().transferring() ? 0 : leading().append(entry);
     }
 
     /**

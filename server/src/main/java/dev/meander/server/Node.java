@@ -203,7 +203,9 @@ public final class Node {
 
     private void awaitHandOver(long deadlineNanos, Runnable done) {
         if (loop.nanos() > deadlineNanos || !replicas.isNeeded()) {
-            done.run();
+            replicas.leave();
+            // Its last batches must get out.
+            loop.schedule(config.settings().nanos(Setting.TICK_MS), done);
         } else {
             loop.schedule(config.settings().nanos(Setting.TICK_MS), () -> awaitHandOver(deadlineNanos, done));
         }

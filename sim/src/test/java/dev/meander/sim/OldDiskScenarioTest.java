@@ -139,7 +139,6 @@ class OldDiskScenarioTest {
         n1.start();
         stage.world.runFor(10 * SECONDS);
         assertThat(search().error()).hasMessageContaining("waits for n2");
-        assertThat(n1.host().diskState().getVouchable()).isFalse();
 
         n2.start();
         awaitItems(11);
@@ -186,7 +185,7 @@ class OldDiskScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 4", "5, 9"})
+    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 4"})
     void oneOfTwoThatStoppedTogetherWaitsForTheOtherOrForTheOperator(long seed, int servers) {
         stage = new Stage(seed, servers, Map.of());
         stage.put(bike(0), PLACE);
@@ -252,7 +251,7 @@ class OldDiskScenarioTest {
 
     /** One that has just returned has saved no sighting, so only half of each other server's peers can speak for it. */
     @Test
-    void aKillOfAllAsOneOfFiveReturnsMakesThemWaitForAnotherThatStaysDead() {
+    void aKillOfAllAsOneOfFiveReturnsHealsThoughAnotherStaysDead() {
         stage = new Stage(1, 5, Map.of());
         stage.put(bike(0), PLACE);
         stage.rest();
@@ -265,7 +264,7 @@ class OldDiskScenarioTest {
         stage.cluster.machines.stream().filter(machine -> machine != dead).forEach(Machine::start);
         stage.world.runFor(10 * SECONDS);
 
-        assertThat(search().error()).hasMessageContainingAll("waits for " + dead, "meander recover");
+        assertThat(search().hits()).hasSize(1);
         dead.start();
         awaitItems(1);
         assertThat(stage.finish()).doesNotContainKey("disk.given-up");

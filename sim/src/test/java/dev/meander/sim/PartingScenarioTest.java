@@ -75,8 +75,7 @@ class PartingScenarioTest {
         four.forEach(machine -> machine.stop(true));
         four.subList(0, 2).forEach(Machine::start);
 
-        MeanderException error = errorOnceBack(stage, four.get(2));
-        KnownIssue.shows("the search", () -> assertThat(error).as("the search").isNull());
+        assertThat(errorOnceBack(stage, four.get(2))).isNull();
     }
 
     /** The control range waits too, so each server tells only what it knows itself. */

@@ -142,6 +142,7 @@ public final class StepService {
         StepRequest.Builder all = StepRequest.newBuilder();
         for (Call call : calls) {
             all.addAllSteps(call.request.getStepsList());
+            leader.addHearsay(call.request.getDisksList());
             for (Change step : call.request.getStepsList()) {
                 if (!step.getBackground()) {
                     leader.recordWrite(keyOf(step));

@@ -11,8 +11,10 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepService;
+import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Change;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
@@ -221,9 +223,13 @@ final class GroundCaller {
     }
 
     void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
-        request.addAllDisks(replicas.rollback.progressOf(homesOf(request.getStepsList())));
+        List<Replica> homes = homesOf(request.getStepsList());
+        request.addAllDisks(replicas.rollback.progressOf(
+                homes.stream().map(home -> home.raft().members()).toList()));
         Consumer<Message> heard = reply -> {
-            replicas.rollback.hear(reply.getStepReply().getDisksList());
+            List<DiskProgress> disks = reply.getStepReply().getDisksList();
+            replicas.rollback.hear(disks);
+            homes.forEach(home -> home.leadership().ifPresent(leader -> leader.addHearsay(disks)));
             onReply.accept(reply);
         };
         if (link == null) {
@@ -238,12 +244,11 @@ final class GroundCaller {
         });
     }
 
-    private List<Members> homesOf(List<Change> steps) {
+    private List<Replica> homesOf(List<Change> steps) {
         return steps.stream()
                 .map(step -> replicas.owning(ItemName.of(step.getName()).homeKey()))
                 .filter(Objects::nonNull)
                 .distinct()
-                .map(home -> home.raft().members())
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.Member;
 import dev.meander.wire.Members;
 import dev.meander.wire.Presence;
@@ -12,6 +13,7 @@ import dev.meander.wire.Server;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +34,7 @@ public final class MembershipLease {
     /** About as many as a server is in touch with anyway. */
     public static final int IN_TOUCH = 8;
 
-    /** Up to this many servers, a range's own majority is a quorum: the loss of two must not stop other ground. */
-    public static final int SMALL_CLUSTER = 4;
+    public static final int SMALL_CLUSTER = ClusterQuorum.SMALL_CLUSTER;
 
     /** A range is whole only with so many voters. */
     public static final int WHOLE_RANGE = 3;
@@ -59,7 +60,7 @@ public final class MembershipLease {
      */
     private long quorumNanos = NEVER;
 
-    private List<Long> holders = List.of();
+    private ClusterQuorum holders = new ClusterQuorum(Map.of());
     private long countedAt = -1;
 
     public MembershipLease(long self, ClusterMap map, long termNanos) {
@@ -150,27 +151,13 @@ public final class MembershipLease {
     }
 
     private boolean countsQuorumSince(long nanos) {
-        if (map.serverCount() <= SMALL_CLUSTER) {
-            return true;
-        }
-        long holdersInTouch =
-                holders().stream().filter(node -> hasVouchedSince(node, nanos)).count();
-        return holders().size() <= SMALL_CLUSTER
-                || 2 * holdersInTouch > holders().size()
-                || lacksOneZoneAtMost(nanos);
+        return map.serverCount() <= SMALL_CLUSTER
+                || countHolders().isMetBy(node -> hasVouchedSince(node, nanos), zoneOf(self));
     }
 
-    /** The loss of a zone must stop no range, even if most servers are in it. With only two, it does anyway. */
-    private boolean lacksOneZoneAtMost(long nanos) {
-        List<String> zones = holders().stream()
-                .filter(node -> !hasVouchedSince(node, nanos))
-                .map(this::zoneOf)
-                .distinct()
-                .limit(2)
-                .toList();
-        return zones.size() < 2
-                && !zones.contains(zoneOf(self))
-                && holders().stream().map(this::zoneOf).distinct().count() > 2;
+    /** The servers that hold replicas, as they were last counted, which is at most half a term ago. */
+    public ClusterQuorum holders() {
+        return map.serverCount() <= SMALL_CLUSTER ? countHolders() : holders;
     }
 
     private String zoneOf(long node) {
@@ -186,16 +173,16 @@ public final class MembershipLease {
      * Dead servers stay on the list until they are drained, and must not count once their replicas are replaced. But only
      * that list is saved, so after a start any server on it may hold a range that this one has yet to hear of.
      */
-    private List<Long> holders() {
+    private ClusterQuorum countHolders() {
         if (countedAt != map.position()) {
             countedAt = map.position();
             Stream<Long> nodes = map.isWhole() && map.route(Key.CONTROL) != null
                     ? map.routes(Span.ALL).stream()
                             .flatMap(route -> voters(route.range().getMembers()))
                     : map.servers().stream().map(Server::getId);
-            holders = nodes.distinct()
+            holders = new ClusterQuorum(nodes.distinct()
                     .filter(node -> !isGone(node) && !hasState(node, Server.State.REPLACED))
-                    .toList();
+                    .collect(Collectors.toMap(node -> node, this::zoneOf)));
         }
         return holders;
     }

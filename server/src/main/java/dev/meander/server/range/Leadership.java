@@ -12,6 +12,7 @@ import dev.meander.raft.Raft;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.lease.LeaseGrantor;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.RangeSplit;
 import dev.meander.server.reconfig.Reconfiguration;
@@ -19,8 +20,10 @@ import dev.meander.server.reconfig.ReplicaMove;
 import dev.meander.server.reconfig.Step;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Grant;
+import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.Order;
@@ -28,7 +31,9 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,6 +91,10 @@ public final class Leadership {
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
     private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+    /** By node, for the next entry. */
+    private final Map<Long, DiskProgress> hearsay = new TreeMap<>();
+
+    private final PairGate pairGate;
     private final Freeze freeze;
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
@@ -114,6 +123,7 @@ public final class Leadership {
                 replica, replica.quiescence, new GrantingLeader(), services.loop()::nanos, electedNanos);
         this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, parts.host()::neighbour);
         this.splitPolicy = parts.host().newSplitPolicy(replica);
+        this.pairGate = new PairGate(replica, grantor, host::mayAcknowledgeWith);
         this.freeze = new Freeze(replica, services.loop());
         this.vigil = parts.vigil();
         this.retention = new Retention(replica, replica.state(), this::forget);
@@ -124,10 +134,18 @@ public final class Leadership {
         if (!replica.replicated()) {
             return refusal(Failure.Code.UNAVAILABLE, "too_few_replicas", "has too few replicas to take writes");
         }
+        if (Barriers.markOf(replica.descriptor()) != 0) {
+            return whyPaused();
+        }
         if (!store.hasRoom() || !majorityHasRoom()) {
             return refusal(Failure.Code.UNAVAILABLE, "disk_full", "takes no writes while its disks are full");
         }
         return obstacleBesideRoom();
+    }
+
+    /** Why no new write or drop may begin, or null. Those that have begun go on until there is an {@link #obstacle}. */
+    public @Nullable Failure whyPaused() {
+        return Barriers.whyPaused(replica.descriptor());
     }
 
     /** For the steps of a recovery, which may use the reserve: writes are refused everywhere until they are taken. */
@@ -165,8 +183,10 @@ public final class Leadership {
      * applying it, or {@code lost} when this leader will never know.
      */
     public boolean propose(Command command, Consumer<@Nullable Object> complete, Runnable lost) {
-        long index = raft.propose(command.toByteString());
+        long index = raft.propose(
+                LogEntry.newBuilder().setCommand(command.toByteString()).addAllHearsay(hearsay.values()));
         if (index != 0) {
+            hearsay.clear();
             unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
@@ -174,6 +194,16 @@ public final class Leadership {
             replica.wake();
         }
         return index != 0;
+    }
+
+    /** Has the next entry say how far these disks had got, since it may rest on what they hold. */
+    public void addHearsay(List<DiskProgress> disks) {
+        for (DiskProgress disk : disks) {
+            // The batch that carries the entry says that of this disk.
+            if (disk.getNode() != services.node()) {
+                hearsay.merge(disk.getNode(), disk, (one, other) -> one.getSyncs() >= other.getSyncs() ? one : other);
+            }
+        }
     }
 
     /** Runs {@code confirmed} once a majority has shown that the applied state is at least as new as this call. */
@@ -191,7 +221,7 @@ public final class Leadership {
     }
 
     public void execute(Order order) {
-        if (!isSteady()) {
+        if (!(order.hasLead() ? isSteady() : mayRebalance())) {
             return;
         }
         switch (order.getActionCase()) {
@@ -260,11 +290,16 @@ public final class Leadership {
     }
 
     /** Whether a change of the descriptor may be proposed. */
-    boolean mayReshape() {
+    public boolean mayReshape() {
         return replica.applied() >= reshapeIndex && !raft.transferring();
     }
 
     /** Whether a move, split or merge may begin. */
+    private boolean mayRebalance() {
+        return isSteady() && !Barriers.isInForce(replica.descriptor());
+    }
+
+    /** Whether no change of the descriptor is under way. */
     boolean isSteady() {
         return mayReshape() && Reconfiguration.isSteady(replica.descriptor());
     }
@@ -296,6 +331,10 @@ public final class Leadership {
     private void reshape(Command command) {
         // A standing grant would outlive the descriptor that it was made for.
         replica.quiescence.endEpochs();
+        // A member that joins must know an old copy of the others' disks, which would not know of it.
+        if (replica.descriptor().getJoining() != 0) {
+            addHearsay(host.progressOfVoters(replica));
+        }
         if (propose(command, result -> {}, () -> {})) {
             reshapeIndex = raft.lastIndex();
             if (command.getRedescribe().getFrozenInto() != 0) {
@@ -356,9 +395,9 @@ public final class Leadership {
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
-        if (peers.shouldHandOver()) {
+        if (pairGate.tick() || peers.shouldHandOver()) {
             handOver(0);
-        } else if (isSteady()) {
+        } else if (mayRebalance()) {
             split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));
         }
     }
@@ -381,7 +420,9 @@ public final class Leadership {
             confirmations.remove().confirmed.run();
         }
         long complete = grantor.complete();
-        while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
+        while (!incomplete.isEmpty()
+                && incomplete.element().index <= complete
+                && pairGate.admits(incomplete.element().command, incomplete.element().index)) {
             Proposal proposal = incomplete.remove();
             release(proposal);
             batcher.completed(nowNanos - proposal.nanos);

@@ -115,7 +115,7 @@ final class Outlet implements Output {
     @Override
     public void persist(RaftState change, long token) {
         boolean hasEntries = change.getEntriesCount() > 0;
-        store.log(replica, change, syncs.watch(() -> {
+        store.log(replica, withoutHearsay(change), syncs.watch(() -> {
             if (hasEntries && isBehind()) {
                 withheldToken = token;
             } else {
@@ -138,5 +138,16 @@ final class Outlet implements Output {
         return !raft.isLeader()
                 && replica.applied() < raft.commit()
                 && (store.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);
+    }
+
+    /** The batch of the log has the hearsay of all its entries once, and only what is news. */
+    private static RaftState withoutHearsay(RaftState change) {
+        RaftState.Builder bare = change.toBuilder();
+        for (int i = 0; i < change.getEntriesCount(); i++) {
+            if (change.getEntries(i).getHearsayCount() > 0) {
+                bare.setEntries(i, change.getEntries(i).toBuilder().clearHearsay());
+            }
+        }
+        return bare.build();
     }
 }

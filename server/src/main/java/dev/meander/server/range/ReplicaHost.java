@@ -5,7 +5,9 @@ import dev.meander.server.base.Services;
 import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.RaftState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica needs of its server. It sees the server through nothing else. */
@@ -87,6 +89,12 @@ interface ReplicaHost {
 
     /** False if a recovery may have given this server up. */
     boolean mayWrite(Replica replica);
+
+    /** Whether writes that only this server and that one hold may be acknowledged. If not, leaders are woken once they may. */
+    boolean mayAcknowledgeWith(long partner);
+
+    /** How far the disks of the replica's voters have got. */
+    List<DiskProgress> progressOfVoters(Replica replica);
 
     /** For people: why peers have long not confirmed that this server's disk is no old copy, or whom a range without a majority misses; or null. */
     @Nullable

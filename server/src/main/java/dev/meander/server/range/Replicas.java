@@ -9,6 +9,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Cadence;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.config.Setting;
@@ -22,6 +23,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskHistory;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -288,6 +291,18 @@ public final class Replicas {
         peers.beginStopping();
     }
 
+    /** Just before the process ends. No replica takes part in anything from now on, and the peers are told so. */
+    public void leave() {
+        withdrawAll();
+        rollback.leave();
+    }
+
+    private void withdrawAll() {
+        List.copyOf(all()).stream()
+                .filter(replica -> replica.status != Status.SEALED)
+                .forEach(replica -> replica.withdraw(Status.UNCONFIRMED));
+    }
+
     /** Whether some range that could do without this server would still notice if it stopped now. */
     public boolean isNeeded() {
         return all().stream()
@@ -478,6 +493,16 @@ public final class Replicas {
         }
 
         @Override
+        public boolean mayAcknowledgeWith(long partner) {
+            return rollback.mayAcknowledgeWith(partner);
+        }
+
+        @Override
+        public List<DiskProgress> progressOfVoters(Replica replica) {
+            return rollback.progressOf(List.of(replica.raft().members()));
+        }
+
+        @Override
         public @Nullable String whyStuck(Replica replica, boolean lacksMajority) {
             if (rollback.isStuck()) {
                 return Replicas.this.whyStuck();
@@ -516,6 +541,11 @@ public final class Replicas {
         }
 
         @Override
+        public boolean sharesRangeWith(long node) {
+            return rollback.isVoter(node);
+        }
+
+        @Override
         public void sign(PeerBatch.Builder batch) {
             rollback.sign(batch.setDiskSlow(syncs.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
         }
@@ -528,6 +558,30 @@ public final class Replicas {
         DiskOwner(Disk disk, Consumer<String> refuse) {
             this.disk = disk;
             this.refuse = refuse;
+        }
+
+        @Override
+        public int clusterVersion() {
+            return services.version().current();
+        }
+
+        @Override
+        public ClusterQuorum holders() {
+            return membership.holders();
+        }
+
+        @Override
+        public boolean holdsForAllGround(Predicate<Members> test) {
+            return services.map().isWhole()
+                    && services.map().routes(Span.GROUND).stream()
+                            .allMatch(route -> test.test(route.range().getMembers()));
+        }
+
+        @Override
+        public void pairRecorded() {
+            table.overlapping(Span.GROUND).stream()
+                    .filter(replica -> replica.leadership().isPresent())
+                    .forEach(Replica::wake);
         }
 
         @Override
@@ -589,9 +643,7 @@ public final class Replicas {
                     "this disk is an old copy: {} has seen it further on. It serves nothing, and is set aside once its"
                             + " ranges have a majority without it",
                     services.nameOf(prover));
-            List.copyOf(all()).stream()
-                    .filter(replica -> replica.status != Status.SEALED)
-                    .forEach(replica -> replica.withdraw(Status.UNCONFIRMED));
+            withdrawAll();
         }
 
         @Override

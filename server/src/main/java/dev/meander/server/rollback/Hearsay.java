@@ -2,50 +2,34 @@ package dev.meander.server.rollback;
 
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.LogBatch;
-import dev.meander.wire.PeerBatch;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far disks have got by the word of other servers. It proves a disk old as a sighting does, but vouches for none, and
+ * How far disks have got by the word of other servers. It proves a disk old as a sighting does, but confirms none, and
  * is kept apart because {@link Absences} cannot withhold it.
  */
 final class Hearsay {
-    private record Item(DiskProgress progress, long serial) {}
-
-    /** In the order of their serials. */
-    private final SequencedMap<Long, Item> byNode = new LinkedHashMap<>();
-    /** By peer, the last serial that it has confirmed. */
-    private final Map<Long, Long> passedOn = new HashMap<>();
-    /** By peer, the last of its serials that has come here. */
-    private final Map<Long, Long> received = new HashMap<>();
+    private final Map<Long, DiskProgress> byNode = new TreeMap<>();
+    /** Those that no batch of the log has yet. */
+    private final Map<Long, DiskProgress> unlogged = new TreeMap<>();
     /** The nodes that may not know what is said of them here. They need not be peers, so they would never ask. */
     private final Set<Long> untold = new TreeSet<>();
 
-    private long serial;
-    private long logged;
-
-    /** Serials begin at a number that is random for each start, so no confirmation of an earlier start's is taken for one. */
-    Hearsay(List<DiskProgress> saved, long boot) {
-        serial = boot >>> 2;
+    Hearsay(List<DiskProgress> saved) {
         saved.forEach(this::add);
-        untold.addAll(byNode.keySet());
-        logged = serial;
+        unlogged.clear();
     }
 
     @Nullable
     DiskProgress of(long node) {
-        Item item = byNode.get(node);
-        return item == null ? null : item.progress;
+        return byNode.get(node);
     }
 
     /** Of two starts whose counts overlap, the earlier is kept as proof against the later. */
@@ -77,7 +61,8 @@ final class Hearsay {
     }
 
     private void keep(DiskProgress progress) {
-        byNode.putLast(progress.getNode(), new Item(progress, ++serial));
+        byNode.put(progress.getNode(), progress);
+        unlogged.put(progress.getNode(), progress);
     }
 
     Set<Long> untold() {
@@ -88,54 +73,24 @@ final class Hearsay {
         untold.remove(node);
     }
 
-    /** Adds all that the peer has not confirmed, since an earlier batch may have been lost. */
-    void passOn(PeerBatch.Builder batch) {
-        since(passedOn.getOrDefault(batch.getTo(), 0L), progress -> {
-            if (progress.getNode() != batch.getTo()) {
-                batch.addHearsay(progress);
-            }
-        });
-        if (batch.getHearsayCount() > 0) {
-            batch.setHearsaySerial(serial);
-        }
-    }
-
-    /** For every batch that leaves. A peer that has restarted confirms nothing, and so is told everything again. */
-    void confirm(PeerBatch.Builder batch) {
-        batch.setHearsayHeard(received.getOrDefault(batch.getTo(), 0L));
-    }
-
-    void received(PeerBatch batch) {
-        if (batch.getHearsaySerial() != 0) {
-            received.put(batch.getFrom(), batch.getHearsaySerial());
-        }
-        passedOn.put(batch.getFrom(), batch.getHearsayHeard() <= serial ? batch.getHearsayHeard() : 0);
+    /** For a start that may be part of a restore of all disks. */
+    void tellAll() {
+        untold.addAll(byNode.keySet());
     }
 
     /** Adds what no batch of the log has yet, unless a sighting proves as much. */
     void logWith(LogBatch.Builder batch, Sightings sightings) {
-        since(logged, progress -> {
+        for (DiskProgress progress : unlogged.values()) {
             if (progress.getSyncs() > sightings.of(progress.getNode()).getSyncs()) {
                 batch.addHearsay(progress);
             }
-        });
-        logged = serial;
-    }
-
-    private void since(long last, Consumer<DiskProgress> action) {
-        for (Item item : byNode.sequencedValues().reversed()) {
-            if (item.serial <= last) {
-                break;
-            }
-            action.accept(item.progress);
         }
+        unlogged.clear();
     }
 
     Collection<DiskProgress> without(LongPredicate gone) {
         byNode.keySet().removeIf(gone::test);
-        passedOn.keySet().removeIf(gone::test);
-        received.keySet().removeIf(gone::test);
         untold.removeIf(gone::test);
-        return byNode.values().stream().map(Item::progress).toList();
+        return byNode.values();
     }
 }

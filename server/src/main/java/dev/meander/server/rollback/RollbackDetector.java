@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
@@ -12,14 +14,17 @@ import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
 import dev.meander.wire.LogBatch;
+import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
+import dev.meander.wire.PairReport;
 import dev.meander.wire.Parted;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Testimony;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +32,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Decides whether this server's disk may be used, and gives other servers the evidence about theirs. The package's
@@ -42,6 +49,17 @@ public final class RollbackDetector {
 
     /** The server around the detector. */
     public interface Owner {
+        int clusterVersion();
+
+        /** The servers that hold replicas. */
+        ClusterQuorum holders();
+
+        /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
+        boolean holdsForAllGround(Predicate<Members> test);
+
+        /** {@link #mayAcknowledgeWith} has become true for some partner. */
+        void pairRecorded();
+
         /** Whether some replica may have lost the end of its log. */
         boolean isInDoubt();
 
@@ -72,6 +90,8 @@ public final class RollbackDetector {
     private final Hearsay hearsay;
     private final Absences absences;
     private final Silences silences;
+    private final PairReporter reporter;
+    private final PairRecords records;
     private final long self;
     private final long boot;
     private final long syncsAtBoot;
@@ -92,11 +112,16 @@ public final class RollbackDetector {
     /** It waits because several peers have gone back in time, and nobody can tell that it has not. */
     private boolean amongOldCopies;
 
-    /** It waits only because those voters may have gone on with it behind its witnesses' backs. */
-    private boolean lacksPartings;
+    /** The operator has said that this disk is no old copy. */
+    private boolean vouched;
 
-    /** The operator has said that they have not. */
-    private boolean trusted;
+    /** It has told, or is telling, every server what it has heard of that one's disk. */
+    private boolean toldAll;
+
+    /** The process is about to end, and takes part in nothing more. */
+    private boolean left;
+
+    private Recorders recorders = new Recorders(new ClusterQuorum(Map.of()));
 
     /** As of the last announcement: the voters, and those of them that it said this server has parted from. */
     private Set<Long> voters = Set.of();
@@ -131,7 +156,9 @@ public final class RollbackDetector {
         this.owner = owner;
         this.sightings = new Sightings(saved.getSightingsList(), tickNanos, nowNanos);
         this.silences = new Silences(2 * BEAT_TICKS * tickNanos, settings.nanos(Setting.CONFIRM_MS));
-        this.hearsay = new Hearsay(saved.getHearsayList(), boot);
+        this.hearsay = new Hearsay(saved.getHearsayList());
+        this.reporter = new PairReporter(new ReporterOwner(), saved.getNode());
+        this.records = new PairRecords(saved.getPairReportsList());
         this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
@@ -161,7 +188,7 @@ public final class RollbackDetector {
 
     /** Until it is, the server must not log, vote, answer or delete anything. */
     public boolean confirmed() {
-        return verdict == Verdict.CONFIRMED;
+        return verdict == Verdict.CONFIRMED && !left;
     }
 
     /** Unconfirmed, and not merely for the first moments of a start. */
@@ -196,14 +223,48 @@ public final class RollbackDetector {
     }
 
     /**
-     * Takes the operator's word that this disk has not gone on with the voters that it waits for. That stands in for no
-     * witness, and nobody can know that a doubtful end of the log held nothing. Returns whether the disk is confirmed.
+     * Takes the operator's word that this disk is no old copy, once its peers have had their time to prove otherwise.
+     * Nobody can know that a doubtful end of the log held nothing. Returns whether the disk is confirmed.
      */
     public boolean vouch(long nowNanos) {
-        trusted = !owner.isInDoubt();
-        judge(nowNanos);
-        trusted = false;
+        vouched = !owner.isInDoubt();
+        judge(nowNanos, false);
+        vouched = false;
         return confirmed();
+    }
+
+    /** Whether writes that only this server and that one hold may be acknowledged. If not, it sees to it that they may. */
+    public boolean mayAcknowledgeWith(long partner) {
+        return !hasPairReports() || reporter.isRecorded(partner);
+    }
+
+    private boolean hasPairReports() {
+        return owner.clusterVersion() >= Protocol.SINCE_0_5 && !owner.holders().isSmall();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // the very same count
+    private Recorders recorders() {
+        if (recorders.all() != owner.holders()) {
+            recorders = new Recorders(owner.holders());
+        }
+        return recorders;
+    }
+
+    /** Whether the node was a voter of some range here, a beat ago at most. */
+    public boolean isVoter(long node) {
+        return voters.contains(node);
+    }
+
+    /** Parts from all voters, so that none of them need wait for this server, nor it for them. No replica may act after this. */
+    public void leave() {
+        boolean wasServing = confirmed();
+        left = true;
+        if (wasServing) {
+            announce(true);
+            if (hasPairReports()) {
+                reporter.tick(announcedParted);
+            }
+        }
     }
 
     /** Whether each of the group's other voters has answered since this server started. */
@@ -238,7 +299,7 @@ public final class RollbackDetector {
         return (verdict == Verdict.WAITING && !patient
                         ? state.addAllAwaited(unheard)
                                 .setAmongOldCopies(amongOldCopies)
-                                .setVouchable(lacksPartings && !owner.isInDoubt())
+                                .setVouchable(!amongOldCopies && !owner.isInDoubt())
                         : state)
                 .build();
     }
@@ -284,19 +345,27 @@ public final class RollbackDetector {
                 .setSyncsAtBoot(syncsAtBoot)
                 .setSyncs(owner.syncedBatches())
                 .setBeat(syncedBeat)
-                .setUnconfirmed(!confirmed() || absences.isWithheldFrom(batch.getTo()))
+                .setUnconfirmed(verdict != Verdict.CONFIRMED || absences.isWithheldFrom(batch.getTo()))
                 .setSeenSyncs(seen.getSyncs())
                 .setSeenBoot(seen.getBoot());
-        hearsay.confirm(batch);
         DiskProgress said = hearsay.of(batch.getTo());
         if (said != null && said.getSyncs() > seen.getSyncs()) {
             batch.setSaidOfReceiver(said);
         }
-        if (batch.getRaftList().stream().anyMatch(message -> message.getEntriesCount() > 0)) {
-            hearsay.passOn(batch);
+        if (owner.clusterVersion() < Protocol.SINCE_0_5) {
+            // Servers of 0.4.0 look for it only there.
+            forHearsayIn(batch.getRaftList(), batch::addAllHearsay);
         }
         if (absences.awaitsVote() && batch.getRaftList().stream().anyMatch(RollbackDetector::isVote)) {
             absences.voted();
+        }
+    }
+
+    private static void forHearsayIn(List<RaftMessage> messages, Consumer<List<DiskProgress>> action) {
+        for (RaftMessage message : messages) {
+            for (LogEntry entry : message.getEntriesList()) {
+                action.accept(entry.getHearsayList());
+            }
         }
     }
 
@@ -308,6 +377,9 @@ public final class RollbackDetector {
     public boolean admit(PeerBatch batch, long nowNanos) {
         long from = batch.getFrom();
         sightings.noteAwake(nowNanos);
+        if (left) {
+            return false;
+        }
         if (batch.getForkedBoot() == boot) {
             owner.forked(from);
             return false;
@@ -327,6 +399,9 @@ public final class RollbackDetector {
                 testimonies.putIfAbsent(from, Testimony.getDefaultInstance());
             } else {
                 testimonies.put(from, batch.getTestimony());
+            }
+            if (verdict == Verdict.WAITING && Answers.reportedSyncs(self, batch.getTestimony()) > syncsAtBoot) {
+                provedOldBy(from);
             }
             hearsay.told(from);
             if (!amongOldCopies) {
@@ -350,10 +425,25 @@ public final class RollbackDetector {
                 announce(true);
             }
         }
+        forHearsayIn(batch.getRaftList(), this::hear);
+        if (batch.getHearsaySerial() != 0) {
+            // A server of 0.4.0 repeats its hearsay until it is told this.
+            owner.batchTo(from, false).setHearsayHeard(batch.getHearsaySerial());
+        }
         hear(batch.getHearsayList());
-        hearsay.received(batch);
+        if (batch.hasPairReport()) {
+            changed |= records.record(batch.getPairReport());
+            owner.batchTo(from, true)
+                    .setPairReportHeard(batch.getBoot() + batch.getPairReport().getSerial());
+        }
+        if (batch.getPairReportHeard() != 0) {
+            reporter.acknowledged(from, batch.getPairReportHeard() - boot);
+        }
         if (batch.getHello()) {
-            owner.batchTo(from, true).setTestimony(sightings.testimony(from, batch.getBoot()));
+            owner.batchTo(from, true)
+                    .setTestimony(sightings.testimony(from, batch.getBoot()).toBuilder()
+                            .setOutdated(verdict == Verdict.OUTDATED)
+                            .addAllPairReports(batch.getUnconfirmed() ? records.about(from) : List.of()));
         }
         beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
         return true;
@@ -406,16 +496,15 @@ public final class RollbackDetector {
     public void tick(long nowNanos) {
         sightings.noteAwake(nowNanos);
         sightings.partings.tick();
+        changed |= records.tick();
+        boolean wasPatient = patient;
         patient = (patient && nowNanos < patienceEndNanos) || owner.awaitsRoom();
-        judge(nowNanos);
-        if (--ticksToTell <= 0) {
+        boolean beat = --ticksToTell <= 0;
+        judge(nowNanos, beat || patient != wasPatient);
+        if (beat) {
             ticksToTell = BEAT_TICKS;
-            hearsay.untold().forEach(node -> owner.batchTo(node, true).setHello(true));
+            hearsay.untold().forEach(this::ask);
             changed |= sightings.keepPartings();
-            if (verdict == Verdict.WAITING && lacksPartings) {
-                // A voter that they still hear may have told them since that it has parted from this server.
-                testimonies.keySet().forEach(node -> owner.batchTo(node, false).setHello(true));
-            }
         }
         if (!confirmed()) {
             return;
@@ -434,10 +523,18 @@ public final class RollbackDetector {
         if (absences.needsLogging() && !logging) {
             log(syncedBeat);
         }
+        if (hasPairReports()) {
+            reporter.tick(announcedParted);
+        }
     }
 
-    private void judge(long nowNanos) {
-        if (verdict != Verdict.WAITING) {
+    private void ask(long node) {
+        owner.batchTo(node, true).setHello(true);
+    }
+
+    /** Only a {@code thorough} judgement, about once a beat, involves servers that are no peers. */
+    private void judge(long nowNanos, boolean thorough) {
+        if (verdict != Verdict.WAITING || left) {
             return;
         }
         if (owner.awaitsRoom()) {
@@ -446,31 +543,35 @@ public final class RollbackDetector {
             return;
         }
         DiskPeers peers = owner.peers();
+        voters = peers.voters();
         // A disk without replicas has promised nothing, unless it is a copy from before it had any.
-        Set<Long> required = peers.voters().isEmpty() && patient ? peers.watchers() : peers.voters();
+        Set<Long> required = voters.isEmpty() && patient ? peers.watchers() : voters;
         // Other nodes were not told of every beat, so their sightings say nothing of when this disk stopped.
         List<Testimony> current = peers.all().stream()
                 .map(testimonies::get)
                 .filter(testimony -> testimony != null && isCurrent(testimony, savedLagBeats))
                 .toList();
         boolean firstHand = current.stream().anyMatch(this::isFirstHand);
-        boolean witnessed = firstHand || 2 * current.size() > peers.all().size();
-        long stoppedWithIt =
-                current.stream().filter(testimony -> !testimony.hasParted()).count();
+        if (!toldAll && !firstHand && (!patient || !Collections.disjoint(voters, testimonies.keySet()))) {
+            toldAll = true;
+            hearsay.tellAll();
+            hearsay.untold().forEach(this::ask);
+        }
         unheard.clear();
         peers.all().stream().filter(node -> !testimonies.containsKey(node)).forEach(unheard::add);
-        unheard.forEach(node -> owner.batchTo(node, true).setHello(true));
-        unheard.retainAll(peers.voters());
-        boolean vouched = witnessed
-                && (hadPartedFrom(unheard) || 2 * stoppedWithIt > peers.all().size());
+        unheard.forEach(this::ask);
+        unheard.retainAll(voters);
         Set<Long> oldPeers = Sets.intersection(peers.all(), oldCopies);
         amongOldCopies = !firstHand && oldPeers.size() > 1;
-        lacksPartings = witnessed && !vouched && !amongOldCopies;
         if (amongOldCopies) {
             unheard.addAll(oldPeers);
             // In case what came from them was only late.
             oldPeers.forEach(node -> owner.batchTo(node, false).setHello(true));
-        } else if (testimonies.keySet().containsAll(required) || (vouched && !patient)) {
+            return;
+        }
+        boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
+        if (testimonies.keySet().containsAll(required)
+                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(current))))) {
             if (!firstHand && !unheard.isEmpty()) {
                 withoutContinuity.run();
             }
@@ -480,19 +581,57 @@ public final class RollbackDetector {
                 absences.begin(node, syncsAtBoot);
                 silences.waited(node, nowNanos);
             }
+        } else if (thorough && !byPeers && nowNanos > patienceEndNanos - patienceNanos / 2) {
+            askFurther(peers);
         }
     }
 
-    /** Whether, by the last that its witnesses heard, this disk cannot have gone on with any of these nodes. */
+    /** Peers and recorders are asked again, since a voter that they still hear may have parted from this server since. */
+    private void askFurther(DiskPeers peers) {
+        Set<Long> nodes = new TreeSet<>(peers.all());
+        if (hasPairReports()) {
+            nodes.addAll(recorders().sample().members());
+            nodes.addAll(Sets.difference(recorders().all().members(), testimonies.keySet()));
+        }
+        nodes.remove(self);
+        nodes.forEach(this::ask);
+    }
+
+    /** Whether peers saw this disk to its end, and know that the silent voters had parted from it or stopped with it. */
+    private boolean peersRuleOutLaterWrites(DiskPeers peers, List<Testimony> current, boolean firstHand) {
+        // A server that has long been dead, and holds nothing, is not missed.
+        long counted = peers.all().stream()
+                .filter(node -> voters.contains(node)
+                        || testimonies.containsKey(node)
+                        || owner.holders().members().contains(node))
+                .count();
+        return ((firstHand || 2L * current.size() > counted) && hadPartedFrom(unheard))
+                || 2 * current.stream().filter(RollbackDetector::stoppedWithIt).count() > counted;
+    }
+
+    /** Whether any write that this disk lacks would be known to one of the servers that have answered. */
+    private boolean clusterRulesOutLaterWrites(List<Testimony> current) {
+        Answers answers = new Answers(self, testimonies);
+        boolean lostPower = !current.isEmpty() && current.stream().allMatch(RollbackDetector::stoppedWithIt);
+        return hasPairReports()
+                && answers.includeEveryReport(recorders())
+                && !answers.showOpenPair()
+                && (lostPower || owner.holdsForAllGround(answers::speakFor));
+    }
+
+    private static boolean stoppedWithIt(Testimony testimony) {
+        return !testimony.hasParted();
+    }
+
+    /** Whether, by the last that its peers heard, this disk cannot have gone on with any of these nodes. */
     private boolean hadPartedFrom(Collection<Long> nodes) {
-        return trusted
-                || testimonies.values().stream()
-                        .filter(testimony -> isCurrent(testimony, savedLagBeats))
-                        .flatMap(testimony -> testimony.getParted().getPeersList().stream())
-                        .filter(peer -> peer.getSyncs() <= syncsAtBoot)
-                        .map(Parted.Peer::getNode)
-                        .collect(toSet())
-                        .containsAll(nodes);
+        return testimonies.values().stream()
+                .filter(testimony -> isCurrent(testimony, savedLagBeats))
+                .flatMap(testimony -> testimony.getParted().getPeersList().stream())
+                .filter(peer -> peer.getSyncs() <= syncsAtBoot)
+                .map(Parted.Peer::getNode)
+                .collect(toSet())
+                .containsAll(nodes);
     }
 
     private boolean isFirstHand(Testimony testimony) {
@@ -546,7 +685,9 @@ public final class RollbackDetector {
     }
 
     private List<Long> partedVoters() {
-        return voters.stream().filter(sightings.partings::hasPartedFrom).toList();
+        return voters.stream()
+                .filter(node -> left || sightings.partings.hasPartedFrom(node))
+                .toList();
     }
 
     /** Fills in every batch of the log, so that the disk holds nothing from a peer without the proof that it got so far. */
@@ -567,7 +708,41 @@ public final class RollbackDetector {
     public void save(NodeRecord.Builder record, LongPredicate gone) {
         absences.forget(gone);
         progress.keySet().removeIf(gone::test);
-        record.addAllHearsay(hearsay.without(gone));
+        record.addAllHearsay(hearsay.without(gone)).addAllPairReports(records.without(gone));
         record.setHistory(history).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
+    }
+
+    private final class ReporterOwner implements PairReporter.Owner {
+        @Override
+        public Recorders recorders() {
+            return RollbackDetector.this.recorders();
+        }
+
+        @Override
+        public PairReport.Builder describe(Set<Long> partners) {
+            PairReport.Builder report = PairReport.newBuilder()
+                    .setNode(self)
+                    .setBoot(boot)
+                    .setSyncsAtBoot(syncsAtBoot)
+                    .setSyncs(owner.syncedBatches());
+            for (long node : Sets.union(voters, partners)) {
+                report.addPeersBuilder()
+                        .setNode(node)
+                        .setSyncs(sightings.of(node).getSyncs())
+                        .setPartner(partners.contains(node))
+                        .setParted(!partners.contains(node) && announcedParted.contains(node));
+            }
+            return report;
+        }
+
+        @Override
+        public void send(long node, PairReport report) {
+            owner.batchTo(node, true).setPairReport(report);
+        }
+
+        @Override
+        public void recorded() {
+            owner.pairRecorded();
+        }
     }
 }

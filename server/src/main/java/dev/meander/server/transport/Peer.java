@@ -29,6 +29,9 @@ final class Peer implements Quiescence.Peer {
     /** The start that was last heard, or 0. */
     long boot;
 
+    /** The last start of it for which this server has changed its witness token, or 0. */
+    long metBoot;
+
     long sentNanos = NEVER;
     long heardNanos = NEVER;
     long heardTick = NEVER;

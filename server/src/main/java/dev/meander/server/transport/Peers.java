@@ -43,6 +43,9 @@ public final class Peers {
         /** Whether it has done so for longer than a write waits. */
         boolean logHangs();
 
+        /** Whether the node is a fellow voter, or may be. */
+        boolean sharesRangeWith(long node);
+
         /** Adds what else the server says of itself to a batch that is leaving. */
         void sign(PeerBatch.Builder batch);
     }
@@ -96,8 +99,10 @@ public final class Peers {
         }
         Peer peer = get(batch.getFrom());
         failedNanos = batch.getStraggling() && !peer.straggling ? nowNanos : failedNanos;
-        if (peer.boot != batch.getBoot()) {
-            changeToken(peer.boot == 0 ? Urgency.TICK : Urgency.ROUND);
+        // A server that shares no range with this one backs none of its leases.
+        if (peer.metBoot != batch.getBoot() && (batch.getRaftCount() > 0 || host.sharesRangeWith(peer.node))) {
+            changeToken(peer.metBoot == 0 ? Urgency.TICK : Urgency.ROUND);
+            peer.metBoot = batch.getBoot();
         }
         services.tokens().hear(peer.node, WitnessTokens.token(batch.getBoot(), batch.getStartsMet()), nowNanos);
         peer.heard(batch, echoNanos, nowNanos, ticks);
@@ -107,7 +112,7 @@ public final class Peers {
     private void changeToken(Urgency urgency) {
         services.tokens().meetStart();
         for (Peer peer : peers.values()) {
-            if (ticks - peer.heardTick < 2L * cadence.election()) {
+            if (peer.metBoot != 0 && ticks - peer.heardTick < 2L * cadence.election()) {
                 batch(peer, urgency);
             }
         }

@@ -6,6 +6,8 @@ import static dev.meander.wire.DiskState.Verdict.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.DiskProgress;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Detectors that are wired straight to each other, each a peer of all the rest. */
 class RollbackDetectorTest {
     private static final long TICK_NANOS = 100_000_000;
+    private static final ClusterQuorum NO_HOLDERS = new ClusterQuorum(Map.of());
 
     private final List<Server> servers = new ArrayList<>();
     private long now;
@@ -78,6 +82,25 @@ class RollbackDetectorTest {
             detector.sign(batch);
             return batch.build();
         }
+
+        @Override
+        public int clusterVersion() {
+            return Protocol.SINCE_0_5;
+        }
+
+        /** These tests are of what peers alone can tell. */
+        @Override
+        public ClusterQuorum holders() {
+            return NO_HOLDERS;
+        }
+
+        @Override
+        public boolean holdsForAllGround(Predicate<Members> test) {
+            return false;
+        }
+
+        @Override
+        public void pairRecorded() {}
 
         @Override
         public boolean isInDoubt() {
@@ -174,6 +197,7 @@ class RollbackDetectorTest {
                         DiskState.Verdict.OUTDATED);
         assertThat(newest.detector.state().getAmongOldCopies()).isTrue();
         assertThat(newest.detector.state().getAwaitedList()).containsExactly(2L, 3L);
+        assertThat(newest.detector.vouch(now)).isFalse();
     }
 
     @Test
@@ -255,7 +279,7 @@ class RollbackDetectorTest {
         first.restart();
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
-        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.verdict()).isEqualTo(WAITING);
     }
 
     @Test
@@ -268,7 +292,7 @@ class RollbackDetectorTest {
         first.restart();
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(2L);
-        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.verdict()).isEqualTo(WAITING);
     }
 
     @Test
@@ -291,7 +315,7 @@ class RollbackDetectorTest {
         servers.subList(0, 3).forEach(Server::restart);
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(3L, 4L);
-        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.verdict()).isEqualTo(WAITING);
         servers.get(3).restart();
         run(1);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
@@ -306,7 +330,7 @@ class RollbackDetectorTest {
         servers.subList(0, 4).forEach(Server::restart);
         run(10);
         assertThat(first.detector.state().getAwaitedList()).containsExactly(4L);
-        assertThat(first.detector.vouch(now)).isFalse();
+        assertThat(first.verdict()).isEqualTo(WAITING);
     }
 
     @Test
@@ -527,15 +551,20 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void theOperatorStandsInForNoWitness() {
+    void theOperatorMayVouchForAnyWholeLogOnceThePeersHaveHadTheirTime() {
         Server first = cluster(3);
         servers.get(1).running = false;
         servers.get(2).restart();
         first.restart();
-        run(10);
+        run(1);
+        assertThat(first.detector.vouch(now)).isFalse();
+        run(9);
+        first.inDoubt = true;
         assertThat(first.detector.state().getVouchable()).isFalse();
         assertThat(first.detector.vouch(now)).isFalse();
-        assertThat(first.verdict()).isEqualTo(WAITING);
+        first.inDoubt = false;
+        assertThat(first.detector.state().getVouchable()).isTrue();
+        assertThat(first.detector.vouch(now)).isTrue();
     }
 
     @Test
@@ -568,9 +597,6 @@ class RollbackDetectorTest {
         first.batchTo(stranger.id, true).setHello(true);
         run(10);
         assertThat(first.verdict()).isEqualTo(WAITING);
-        assertThat(first.detector.vouch(now))
-                .as("the operator's word needs a witness too")
-                .isFalse();
     }
 
     @ParameterizedTest

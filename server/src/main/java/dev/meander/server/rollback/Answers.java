@@ -1,0 +1,105 @@
+package dev.meander.server.rollback;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.meander.wire.Members;
+import dev.meander.wire.PairReport;
+import dev.meander.wire.Testimony;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What the whole cluster has told a starting server, none of it proof against its disk. It decides whether a write that
+ * the disk lacks would be known to one of those that have answered. The package's comment has the argument.
+ */
+final class Answers {
+    /** A recorder whose copy is more renewals behind than this had lost touch with the sender well before the end. */
+    private static final int RECENT_REPORTS = 8;
+
+    private final long self;
+    private final Map<Long, Testimony> testimonies;
+    /** By sender, the copies of its reports that the recorders have. */
+    private final Map<Long, List<PairReport>> reports;
+
+    Answers(long self, Map<Long, Testimony> testimonies) {
+        this.self = self;
+        this.testimonies = testimonies;
+        this.reports = testimonies.values().stream()
+                .flatMap(testimony -> testimony.getPairReportsList().stream())
+                .collect(groupingBy(PairReport::getNode));
+    }
+
+    /** The highest count of this disk's syncs in any report that the testimony has. */
+    static long reportedSyncs(long self, Testimony testimony) {
+        return testimony.getPairReportsList().stream()
+                .mapToLong(report -> report.getNode() == self
+                        ? report.getSyncs()
+                        : peerOf(report, self).map(PairReport.Peer::getSyncs).orElse(0L))
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether each report that has been recorded has reached a server that answers. */
+    boolean includeEveryReport(Recorders recorders) {
+        return !recorders.areEnough(node -> !answers(node));
+    }
+
+    /** Whether each write to this ground range is known to a server that answers, unless this server was one of a pair. */
+    boolean speakFor(Members ground) {
+        List<Long> others = DiskPeers.votersOf(ground)
+                .distinct()
+                .filter(node -> node != self)
+                .toList();
+        long answering = others.stream().filter(this::answers).count();
+        return answering > 0 && answering >= others.size() - 1;
+    }
+
+    /** Whether this server and a silent one were a pair, and may have gone on after the last report of that. */
+    boolean showOpenPair() {
+        return reports.keySet().stream()
+                .filter(sender -> !answers(sender))
+                .map(this::lastOf)
+                .anyMatch(report -> isOutlived(report)
+                        && report.getPeersList().stream()
+                                .anyMatch(peer ->
+                                        peer.getPartner() && !answers(peer.getNode()) && !hasEnded(report, peer)));
+    }
+
+    /** Whether the partner has said, since the two were last in touch, that it has parted from the sender. */
+    private boolean hasEnded(PairReport report, PairReport.Peer partner) {
+        if (!reports.containsKey(partner.getNode())) {
+            return false;
+        }
+        PairReport other = lastOf(partner.getNode());
+        return other.getSyncs() >= partner.getSyncs()
+                && peerOf(other, report.getNode())
+                        .filter(PairReport.Peer::getParted)
+                        .isPresent();
+    }
+
+    /** If not, the recorders lost power at about the moment of the sender's last report. */
+    private boolean isOutlived(PairReport last) {
+        return reports.getOrDefault(last.getNode(), List.of()).stream()
+                .anyMatch(copy -> copy.getOutlived()
+                        && copy.getBoot() == last.getBoot()
+                        && copy.getSerial() + RECENT_REPORTS >= last.getSerial());
+    }
+
+    private PairReport lastOf(long sender) {
+        return Collections.max(reports.getOrDefault(sender, List.of()), PairRecords.BY_AGE);
+    }
+
+    /** An old copy has forgotten what it was told. This server never answers itself. */
+    private boolean answers(long node) {
+        Testimony testimony = testimonies.get(node);
+        return testimony != null && !testimony.getOutdated();
+    }
+
+    private static Optional<PairReport.Peer> peerOf(PairReport report, long node) {
+        return report.getPeersList().stream()
+                .filter(peer -> peer.getNode() == node)
+                .findAny();
+    }
+}

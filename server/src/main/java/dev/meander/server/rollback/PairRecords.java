@@ -1,0 +1,84 @@
+package dev.meander.server.rollback;
+
+import static dev.meander.server.rollback.RollbackDetector.BEAT_TICKS;
+
+import dev.meander.wire.PairReport;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+
+/** The last {@link PairReporter pair report} of each server that has sent this one any. */
+final class PairRecords {
+    /** Of two reports of one server, the later is the greater. */
+    static final Comparator<PairReport> BY_AGE =
+            Comparator.comparingLong(PairReport::getSyncsAtBoot).thenComparingLong(PairReport::getSerial);
+
+    /**
+     * A report is renewed once a beat. This leaves a partner that has outlived the sender its two beats to report the
+     * parting, before this server counts as having outlived the sender too.
+     */
+    private static final int OUTLIVED_TICKS = 4 * BEAT_TICKS;
+
+    private final Map<Long, PairReport> bySender = new TreeMap<>();
+    /** When the reports with partners came, of those that have come since this server started and are not yet outlived. */
+    private final Map<Long, Long> heardTicks = new HashMap<>();
+
+    private long ticks;
+
+    PairRecords(List<PairReport> saved) {
+        saved.forEach(report -> bySender.put(report.getNode(), report));
+    }
+
+    /** Returns whether there is more to save. */
+    boolean record(PairReport report) {
+        PairReport known = bySender.get(report.getNode());
+        if (known != null && known.getBoot() == report.getBoot() && known.getSerial() >= report.getSerial()) {
+            return false;
+        }
+        bySender.put(report.getNode(), report);
+        if (report.getPeersList().stream().anyMatch(PairReport.Peer::getPartner)) {
+            heardTicks.put(report.getNode(), ticks);
+        } else {
+            heardTicks.remove(report.getNode());
+        }
+        return true;
+    }
+
+    /** Returns whether there is more to save. */
+    boolean tick() {
+        ticks++;
+        List<Long> outlived = heardTicks.entrySet().stream()
+                .filter(heard -> ticks - heard.getValue() > OUTLIVED_TICKS)
+                .map(Map.Entry::getKey)
+                .toList();
+        for (long sender : outlived) {
+            heardTicks.remove(sender);
+            bySender.computeIfPresent(
+                    sender, (_, report) -> report.toBuilder().setOutlived(true).build());
+        }
+        return !outlived.isEmpty();
+    }
+
+    /** The node's own report, and what each other report says of it. Having run since a report came counts as outliving it. */
+    List<PairReport> about(long node) {
+        return bySender.values().stream()
+                .map(report -> report.toBuilder()
+                        .setOutlived(report.getOutlived() || heardTicks.containsKey(report.getNode()))
+                        .clearPeers()
+                        .addAllPeers(report.getPeersList().stream()
+                                .filter(peer -> report.getNode() == node || peer.getNode() == node)
+                                .toList())
+                        .build())
+                .filter(report -> report.getNode() == node || report.getPeersCount() > 0)
+                .toList();
+    }
+
+    Collection<PairReport> without(LongPredicate gone) {
+        bySender.keySet().removeIf(gone::test);
+        return bySender.values();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.meander.server.rollback;
+
+import static dev.meander.server.rollback.RollbackDetector.BEAT_TICKS;
+
+import com.google.common.collect.Sets;
+import dev.meander.wire.PairReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Tells the {@link Recorders} with which <em>partners</em> this server acknowledges writes that a third replica lacks, and
+ * from which voters it has parted. Each report replaces the one before.
+ *
+ * <p>Invariant: {@link #isRecorded} holds for a partner only if some recorded report names it, and so does every later one.
+ */
+final class PairReporter {
+    /** A partner that has not been needed for so long is taken out of the report. */
+    private static final int KEEP_TICKS = 3 * BEAT_TICKS;
+
+    private static final int RESEND_TICKS = 3;
+
+    /** The server around the reporter. */
+    interface Owner {
+        Recorders recorders();
+
+        /** A report with these partners, and all else but its serial. */
+        PairReport.Builder describe(Set<Long> partners);
+
+        void send(long node, PairReport report);
+
+        /** Some partner has just become recorded. */
+        void recorded();
+    }
+
+    private static final class Partner {
+        /** The serial of the first report that names it. */
+        final long serial;
+
+        final long addedTick;
+        long neededTick;
+
+        Partner(long serial, long addedTick) {
+            this.serial = serial;
+            this.addedTick = addedTick;
+        }
+    }
+
+    private final Owner owner;
+    private final long self;
+    private final Map<Long, Partner> partners = new TreeMap<>();
+    /** By recorder, the serial of the last report that it has acknowledged. */
+    private final Map<Long, Long> acknowledged = new HashMap<>();
+
+    private PairReport report = PairReport.getDefaultInstance();
+    private List<Long> reportedParted = List.of();
+    private long recordedSerial;
+    private long ticks;
+    private long reportedTick;
+
+    PairReporter(Owner owner, long self) {
+        this.owner = owner;
+        this.self = self;
+    }
+
+    /** Whether writes that only this server and the partner hold may be acknowledged. If not, it reports the partner. */
+    boolean isRecorded(long node) {
+        Partner partner = partners.get(node);
+        if (partner == null) {
+            partner = new Partner(report.getSerial() + 1, ticks);
+            partners.put(node, partner);
+            report();
+        }
+        partner.neededTick = ticks;
+        return partner.serial <= recordedSerial;
+    }
+
+    /** A serial that no report has had is the answer to an earlier start of this server. */
+    void acknowledged(long recorder, long serial) {
+        if (serial <= 0 || serial > report.getSerial()) {
+            return;
+        }
+        acknowledged.merge(recorder, serial, Math::max);
+        if (serial > recordedSerial && owner.recorders().areEnough(node -> has(node, serial))) {
+            boolean awaited = partners.values().stream().anyMatch(partner -> partner.serial > recordedSerial);
+            recordedSerial = serial;
+            if (awaited) {
+                owner.recorded();
+            }
+        }
+    }
+
+    /** The first report of a start replaces that of the start before. One with partners is renewed once a beat. */
+    void tick(List<Long> parted) {
+        ticks++;
+        boolean changed = partners.values().removeIf(partner -> ticks - partner.neededTick > KEEP_TICKS);
+        if (!parted.equals(reportedParted)) {
+            changed = true;
+            partners.keySet().removeIf(node -> parted.contains(node) && !reportedParted.contains(node));
+        }
+        reportedParted = parted;
+        if (changed || report.getSerial() == 0 || (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS)) {
+            report();
+        } else if (recordedSerial < report.getSerial() && (ticks - reportedTick) % RESEND_TICKS == 0) {
+            send(owner.recorders().sample().members());
+        }
+    }
+
+    private void report() {
+        report = owner.describe(partners.keySet())
+                .setSerial(report.getSerial() + 1)
+                .build();
+        reportedTick = ticks;
+        Recorders recorders = owner.recorders();
+        boolean overdue = partners.values().stream()
+                .anyMatch(partner -> partner.serial > recordedSerial && ticks - partner.addedTick >= BEAT_TICKS);
+        // Those outside the sample that have an earlier report must not be left with it.
+        Set<Long> told = Set.copyOf(acknowledged.keySet());
+        send(overdue ? recorders.all().members() : Sets.union(recorders.sample().members(), told));
+        if (partners.isEmpty()) {
+            acknowledged.keySet().retainAll(recorders.sample().members());
+        }
+    }
+
+    private void send(Set<Long> nodes) {
+        nodes.stream()
+                .sorted()
+                .filter(node -> !has(node, report.getSerial()))
+                .forEach(node -> owner.send(node, report));
+    }
+
+    private boolean has(long node, long serial) {
+        return node == self || acknowledged.getOrDefault(node, 0L) >= serial;
+    }
+}

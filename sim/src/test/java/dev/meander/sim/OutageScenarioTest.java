@@ -1,0 +1,110 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Several servers stop under a load of writes, and some stay dead. Every range keeps a majority, which must serve unaided. */
+class OutageScenarioTest {
+    private static final int ITEMS = 300;
+
+    private Stage stage;
+    private boolean writing = true;
+
+    private void start(long seed, int servers) {
+        stage = new Stage(seed, servers, Map.of("range.max-items", "20", "repair.after-ms", "600000"));
+        stage.populate(ITEMS);
+        stage.rest();
+        write(0);
+        stage.world.runFor(6 * SECONDS + seed * 130 * MILLIS);
+    }
+
+    private void write(int number) {
+        if (writing) {
+            stage.client.write(List.of(Edit.put(bike(number % ITEMS), stage.town.place())), _ -> {});
+            stage.world.after(20 * MILLIS, () -> write(number + 1));
+        }
+    }
+
+    private List<Machine> zone(int number) {
+        String zone = stage.cluster.machines.get(number).zone();
+        return stage.cluster.machines.stream()
+                .filter(machine -> machine.zone().equals(zone))
+                .toList();
+    }
+
+    private void losePower(List<Machine> machines, long thenMillis) {
+        machines.forEach(machine -> machine.stop(true));
+        stage.world.runFor(thenMillis * MILLIS);
+    }
+
+    /** Starts all that are stopped but for the dead, and then those too. */
+    private void assertServesWithout(List<Machine> dead) {
+        writing = false;
+        stage.world.runFor(5 * SECONDS);
+        stage.cluster.machines.stream()
+                .filter(machine -> !machine.up() && !dead.contains(machine))
+                .forEach(Machine::start);
+        stage.world.runFor(15 * SECONDS);
+        assertThat(stage.cluster.running()).allMatch(machine -> machine.host().confirmed());
+        assertThat(stage.client.readNow(Question.export(List.of())).hits()).hasSize(ITEMS);
+        IntStream.range(0, 50).forEach(number -> stage.put(bike(number), stage.town.place()));
+        dead.forEach(Machine::start);
+        assertThat(stage.finish()).doesNotContainKey("disk.given-up");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9, 4000", "2, 9, 1000", "3, 12, 5000", "4, 12, 2500", "5, 12, 1500", "6, 24, 4000", "7, 24, 3000"})
+    void zonesLosePowerOneAfterAnotherAndOneServerStaysDead(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        IntStream.range(0, 3).forEach(number -> losePower(zone(number), gapMillis));
+        assertServesWithout(List.of(zone(2).get(1)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "2, 9", "3, 12", "4, 24", "5, 48"})
+    void allLosePowerAndOneZoneStaysDead(long seed, int servers) {
+        start(seed, servers);
+        losePower(stage.cluster.machines, 0);
+        assertServesWithout(zone(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6, 0", "2, 9, 500", "3, 12, 500", "4, 12, 1600", "5, 24, 0", "6, 24, 1000"})
+    void twoServersOfARangeDieAndOneReturns(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        List<Machine> pair = stage.cluster.holders(stage.world.pick(stage.cluster.ranges(Span.GROUND)));
+        losePower(pair.subList(0, 1), gapMillis);
+        losePower(pair.subList(1, 2), 0);
+        assertServesWithout(List.of(pair.get((int) seed % 2)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9, 500", "2, 12, 500", "3, 12, 1700", "4, 24, 0"})
+    void aZoneDiesAndOneMoreServerReboots(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        losePower(zone(1), gapMillis);
+        losePower(zone(2).subList(0, 1), 0);
+        assertServesWithout(zone(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9, 0", "2, 12, 500", "3, 24, 0"})
+    void twoZonesDieAndOneReturns(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        losePower(zone(1), gapMillis);
+        losePower(zone(2), 0);
+        assertServesWithout(zone(1));
+    }
+}
