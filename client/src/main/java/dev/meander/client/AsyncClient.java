@@ -47,6 +47,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -78,6 +79,14 @@ public final class AsyncClient implements AutoCloseable {
      */
     public AsyncClient sibling(Loop loop, Network network) {
         return on(loop, network, options, () -> true, loops.first().usage);
+    }
+
+    /**
+     * For a gateway, whose callers may give their requests up while it is paused. Once this count has risen, no write or drop
+     * that began before is sent, or sent again: it fails, unless the reply to an earlier attempt settles it. Siblings share the count.
+     */
+    public void abandonChangesAt(IntSupplier pauses) {
+        loops.first().usage.pauses = pauses;
     }
 
     private static AsyncClient on(

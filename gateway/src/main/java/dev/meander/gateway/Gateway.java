@@ -148,6 +148,7 @@ public final class Gateway implements AutoCloseable {
                                     : lanes.getFirst().worker.client().sibling(runtime, runtime),
                             runtime)
                     .join();
+            client.abandonChangesAt(pauses);
             Worker worker = new Worker(runtime, client, config.security(), limits, metrics, pauses);
             long tickNanos = Pace.TICK.toNanos();
             var _ = runtime.eventLoop()

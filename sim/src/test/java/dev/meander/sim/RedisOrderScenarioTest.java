@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Redis commands that fail. The steps of drops are lost, so a DEL ends in doubt, and may go on later. */
 class RedisOrderScenarioTest {
@@ -102,6 +104,49 @@ class RedisOrderScenarioTest {
         stage.world.runFor(20 * SECONDS);
 
         assertThat(send(connect(), "ZCARD bikes")).containsExactly(":1");
+    }
+
+    /** The gateway has read these before its pause, and its client has yet to send them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"GEOADD bikes 1 1 new", "GEOADD bikes CH 1 1 new", "ZREM bikes new", "DEL bikes"})
+    void aCommandThatWasWaitingInTheGatewayIsRefusedAfterAPause(String command) {
+        stage.cluster.network.setCensor(message -> message);
+        stage.client.client.abandonChangesAt(() -> pauses);
+        assertThat(send(connect(), ADD)).containsExactly(":1");
+
+        caller.writeInbound(Unpooled.copiedBuffer(command + "\r\n", UTF_8));
+        pauses++;
+        stage.world.runFor(20 * SECONDS);
+
+        assertThat(replies(caller, 1).getFirst()).startsWith("-ERR").contains("paused");
+        assertThat(send(connect(), "GEOADD bikes CH 2.35 48.85 new"))
+                .as("members changed")
+                .containsExactly(":0");
+    }
+
+    /** Its first attempt has been lost, so a second would be the first to arrive. */
+    @Test
+    void aWriteInDoubtIsNotSentAgainAfterAPause() {
+        stage.client.client.abandonChangesAt(() -> pauses);
+        stage.cluster.network.setCensor(message -> message.hasWrite() ? Message.getDefaultInstance() : message);
+        caller.writeInbound(Unpooled.copiedBuffer("GEOADD lockers 1 1 a\r\n", UTF_8));
+        stage.world.runFor(SECONDS);
+
+        pauses++;
+        stage.cluster.network.setCensor(message -> message);
+
+        assertThat(replies(caller, 1).getFirst()).startsWith("-ERR outcome_unknown");
+        assertThat(send(connect(), "ZCARD lockers")).containsExactly(":0");
+    }
+
+    @Test
+    void aWriteThatWasSentBeforeAPauseStillGetsItsOutcome() {
+        stage.client.client.abandonChangesAt(() -> pauses);
+        stage.cluster.network.setCensor(message -> {
+            pauses += message.hasWrite() ? 1 : 0;
+            return message;
+        });
+        assertThat(send(caller, "GEOADD lockers 1 1 a")).containsExactly(":1");
     }
 
     private EmbeddedChannel connect() {

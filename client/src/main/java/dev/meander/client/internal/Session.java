@@ -27,6 +27,7 @@ final class Session {
     private final class Submission implements PendingWrite.Caller {
         final PendingWrite.Caller caller;
         final Consumer<MeanderException> onFailure;
+        final int pauses = usage.pauses.getAsInt();
         int left;
 
         Submission(int writes, PendingWrite.Caller caller, Consumer<MeanderException> onFailure) {
@@ -47,6 +48,11 @@ final class Session {
         public boolean isBulk() {
             return caller.isBulk();
         }
+
+        @Override
+        public boolean isAbandoned() {
+            return pauses != usage.pauses.getAsInt();
+        }
     }
 
     final Fuse fuse;
@@ -54,12 +60,14 @@ final class Session {
     final Scope.Group reads;
 
     private final ClientOptions options;
+    private final Usage usage;
     private final Writer writer;
     private final Set<Submission> submissions = new LinkedHashSet<>();
 
     Session(Fuse fuse, Network network, ClientOptions options, Usage usage, Stamps stamps) {
         this.fuse = fuse;
         this.options = options;
+        this.usage = usage;
         usage.cluster.compareAndSet(0, options.cluster());
         this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.cluster, stamps);
         this.writer = new Writer(cluster, options, usage);

@@ -7,6 +7,7 @@ import dev.meander.wire.Failure;
 /** Makes the exceptions with which calls fail. */
 public final class Errors {
     public static final String CLOSED = "the client is closed";
+    public static final String ABANDONED = "the gateway was paused, and the request may have been given up meanwhile";
 
     private Errors() {}
 

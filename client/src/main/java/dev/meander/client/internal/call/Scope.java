@@ -53,6 +53,7 @@ public final class Scope {
     public final ClientOptions options;
     private final Group group;
     private final Consumer<MeanderException> onFailure;
+    private final int pauses;
     private long heldBytes;
     private long nameBytes;
     private long deadlineNanos;
@@ -74,6 +75,7 @@ public final class Scope {
         this.group = group;
         this.deadlineNanos = deadlineNanos;
         this.onFailure = onFailure;
+        this.pauses = group.usage.pauses.getAsInt();
         group.active.add(this);
     }
 
@@ -86,6 +88,11 @@ public final class Scope {
                     ErrorCode.OVERLOADED, "this client has " + options.maxReads() + " reads in progress (maxReads)"));
         }
         return !ended;
+    }
+
+    /** Whether its caller may have given it up, so that it must change nothing more. */
+    public boolean isAbandoned() {
+        return pauses != group.usage.pauses.getAsInt();
     }
 
     public boolean hasEnded() {

@@ -4,6 +4,7 @@ import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its cluster, and its doubts. */
 public final class Usage {
@@ -14,6 +15,9 @@ public final class Usage {
 
     /** No write that has ended in doubt has a higher stamp. */
     public final AtomicLong highestDoubt = new AtomicLong();
+
+    /** Rises whenever the callers may have given up the changes that are in progress. */
+    public volatile IntSupplier pauses = () -> 0;
 
     public final Intake.Waiting waitingReads = new Intake.Waiting();
     public final Intake.Waiting waitingWrites = new Intake.Waiting();

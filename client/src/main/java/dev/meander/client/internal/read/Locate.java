@@ -72,6 +72,10 @@ public final class Locate extends Operation {
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
             return;
         }
+        if (request.hasDrop() && scope.isAbandoned()) {
+            fail(Errors.onLoop(ErrorCode.UNAVAILABLE, Errors.ABANDONED));
+            return;
+        }
         Peer peer = route == null ? null : search.next(route, now);
         asked = peer;
         if (route != null && peer != null) {

@@ -22,6 +22,11 @@ public final class PendingWrite {
 
         /** Whether an overloaded server should slow these writes down rather than fail them. */
         boolean isBulk();
+
+        /** Whether the caller may have given these writes up and gone on, so that they must not be sent any more. */
+        default boolean isAbandoned() {
+            return false;
+        }
     }
 
     final WriteSpec write;

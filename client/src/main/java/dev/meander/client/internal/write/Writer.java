@@ -148,6 +148,8 @@ public final class Writer implements Lanes.Owner {
         Route route = cluster.map.route(pending.homeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.CLOSED);
+        } else if (pending.caller.isAbandoned()) {
+            order.fail(pending, ErrorCode.UNAVAILABLE, Errors.ABANDONED);
         } else if (pending.deadlineNanos <= now) {
             expire(pending.takeLate(now), route, now);
             file(pending, now);
