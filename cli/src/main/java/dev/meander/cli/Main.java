@@ -56,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrainCommand.class,
             UpgradeCommand.class,
             VouchCommand.class,
+            SnapshotCommand.class,
             RecoverCommand.class,
             ServerProcess.class,
             GatewayProcess.class,

@@ -7,6 +7,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.barrier.BarrierService;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
@@ -83,6 +84,7 @@ public final class Node {
     private final DropService drops;
     private final Relay relay;
     private final RecoveryService recovery;
+    private final BarrierService barriers;
     private boolean founder;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
@@ -121,6 +123,7 @@ public final class Node {
         this.writes = new WriteService(shared, replicas, steps, homeReads);
         this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.wallClock());
         this.drops = new DropService(shared, replicas, writes::logDone);
+        this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
         shared.calls().setVersion(shared.version()::current, host::takeUp);
@@ -223,6 +226,7 @@ public final class Node {
         replicas.tick();
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
+        barriers.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
         maps.tick();
@@ -280,6 +284,8 @@ public final class Node {
             case RECOVERY -> {
                 if (message.getRecovery().hasVouch()) {
                     reply.accept(replicas.vouch(message.getRecovery().getVouch()));
+                } else if (message.getRecovery().hasBarrier()) {
+                    barriers.handle(message.getRecovery().getBarrier(), reply);
                 } else {
                     recovery.handle(message.getRecovery(), reply);
                 }

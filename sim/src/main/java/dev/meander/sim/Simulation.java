@@ -16,6 +16,7 @@ import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
 import dev.meander.sim.cluster.SimCluster;
+import dev.meander.sim.cluster.SnapshotDrill;
 import dev.meander.sim.load.Workload;
 import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.Violation;
@@ -35,6 +36,9 @@ public final class Simulation {
 
     /** One run in so many drops layers. */
     private static final int ONE_DROPPING_IN = 5;
+
+    /** Of the runs with faults, one in so many takes snapshots of all disks within a barrier, and ends by restoring them. */
+    private static final int ONE_DRILL_IN = 7;
 
     /** The failure is null when every check passed. */
     public record Result(
@@ -60,7 +64,8 @@ public final class Simulation {
         world.limitEvents(MAX_EVENTS);
         Throwable failure = null;
         try {
-            new Simulation(world).run(seed % ONE_UPGRADE_IN == 0, seed % ONE_DROPPING_IN == 3);
+            new Simulation(world)
+                    .run(seed % ONE_UPGRADE_IN == 0, seed % ONE_DROPPING_IN == 3, seed % ONE_DRILL_IN == 2);
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -69,7 +74,7 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run(boolean upgrading, boolean dropping) {
+    private void run(boolean upgrading, boolean dropping, boolean drilling) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -127,6 +132,10 @@ public final class Simulation {
                 nemesis.inject(Fault.FRAYED_LINKS);
             }
         }
+        SnapshotDrill drill = new SnapshotDrill(cluster);
+        if (drilling && !calm && !disastrous) {
+            drill.takeCopies(nemesis);
+        }
         world.runFor(world.between(MILLIS, profile.faultGapNanos()));
         workload.stop();
         meddler.stop();
@@ -134,10 +143,11 @@ public final class Simulation {
         leases.stop();
         world.trace(() -> "FAULTS END");
         new Aftermath(cluster, routing).check(workload.towns(), frayed, () -> {
+            routing.stop();
             if (disastrous) {
-                routing.stop();
                 disaster.strike();
             }
+            drill.restore();
         });
     }
 

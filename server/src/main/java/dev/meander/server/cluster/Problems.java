@@ -5,6 +5,7 @@ import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.DiskState;
@@ -43,6 +44,7 @@ final class Problems {
     private final List<Long> growing = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
     private final List<Long> sharingZone = new ArrayList<>();
+    private final Set<Long> barriers = new TreeSet<>();
     private final List<Problem> problems = new ArrayList<>();
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
@@ -110,6 +112,9 @@ final class Problems {
     /** Returns whether the range is known not to serve. */
     boolean inspect(RangeState state, int damagedCopies, boolean anySealed, long silenceNanos) {
         RangeDescriptor range = state.range();
+        if (Barriers.isInForce(range)) {
+            barriers.add(range.getBarrier().getId());
+        }
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();
         Set<String> zones = new HashSet<>();
@@ -254,6 +259,10 @@ final class Problems {
                 unheard,
                 "Ranges whose servers have yet to report to the control range's new leader",
                 "Ask again in a few seconds.");
+        add(
+                List.copyOf(barriers),
+                "Writes, repairs and rebalancing are paused for disk snapshots, by barrier",
+                "They go on after `meander snapshot end`, or when the barrier lapses. If disks have been restored, run `meander recover` instead.");
         add(leaderless, "Ranges that are choosing a leader", "If it lasts, check the network between their servers.");
         if (!tiled) {
             problems.add(problem(

@@ -61,6 +61,7 @@ public final class RangeMerge {
                 && Reconfiguration.isSteady(right)
                 && left.getHeldBy() == 0
                 && right.getHeldBy() == 0
+                && !Barriers.isInForce(right)
                 && Wire.retentionMs(left) == Wire.retentionMs(right)
                 && nodes(right).equals(nodes(left));
         MergeIntent.Builder intent =

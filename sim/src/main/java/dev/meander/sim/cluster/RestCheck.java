@@ -6,6 +6,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.cluster.Host.LocalRange;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import dev.meander.wire.RangeDescriptor;
@@ -50,6 +51,9 @@ public final class RestCheck {
             return Optional.of("not fully replicated");
         }
         List<RangeDescriptor> ranges = cluster.ranges(Span.ALL);
+        if (ranges.stream().anyMatch(Barriers::isInForce)) {
+            return Optional.of("a barrier is in force");
+        }
         for (RangeDescriptor range : ranges) {
             if (!isSteady(range, copies(range))) {
                 return Optional.of("a move or a merge is unfinished in range " + range.getId());
