@@ -299,6 +299,7 @@ public final class Calls {
         return message.hasPeer()
                 || message.hasStep()
                 || message.hasDrop()
+                || message.hasUptime()
                 || message.hasDropStep()
                 || message.hasSnapshot()
                 || message.hasMap()

@@ -121,7 +121,7 @@ public final class Node {
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
-        this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.wallClock());
+        this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.clusterTime());
         this.drops = new DropService(shared, replicas, writes::logDone);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
@@ -272,6 +272,9 @@ public final class Node {
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
+            case UPTIME ->
+                reply.accept(Message.newBuilder()
+                        .setUptimeReply(services.clusterTime().read()));
             case DROP, DROP_STEP -> drops.handle(message, reply);
             case PEER -> {
                 services.clock().observe(message.getClock());

@@ -5,9 +5,9 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Services;
-import dev.meander.server.base.WallClock;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
@@ -70,8 +70,8 @@ final class NodeHost implements Host {
     }
 
     @Override
-    public WallClock wallClock() {
-        return services.wallClock();
+    public ClusterTime clusterTime() {
+        return services.clusterTime();
     }
 
     @Override

@@ -114,7 +114,7 @@ final class Reception {
         return switch (message.getBodyCase()) {
             case WRITE, DROP -> Link.Access.WRITE;
             case RECOVERY -> Link.Access.ADMIN;
-            case STEP, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
+            case STEP, UPTIME, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
             default -> Link.Access.READ;
         };
     }

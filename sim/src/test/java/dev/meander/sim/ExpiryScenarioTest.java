@@ -20,13 +20,10 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
-import dev.meander.wire.Report;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +34,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryScenarioTest {
     private static final long DAY = 24 * 3600 * SECONDS;
+
+    /** The most that a home's time may be ahead of its log, and so what a reboot of most voters loses beside the outage. */
+    private static final long UNLOGGED = 10 * SECONDS;
+
     private static final Question EXPORT = Question.export(List.of());
 
     /** The wrong clocks are those of the item's home's leader, of the control range's leader, and of the client. */
@@ -103,7 +104,7 @@ class ExpiryScenarioTest {
     }
 
     @Test
-    void norDoClocksThatWentBackAndAreSetRightWhileTheClusterIsDown() {
+    void clocksThatWentBackAndAreSetRightWhileAllMachinesAreOffDeleteNothingEarly() {
         Stage stage = new Stage(1, 3, Map.of());
         long began = stage.world.now();
         write(stage, 0, null, 40);
@@ -111,21 +112,7 @@ class ExpiryScenarioTest {
         stage.world.runFor(5 * SECONDS);
         restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY)));
 
-        assertGoes(stage, 0, began + 40 * SECONDS);
-    }
-
-    @Test
-    void aStartWithClocksThatAreBehindSetsTheTimeBackByMinutesAtMost() {
-        Stage stage = new Stage(1, 3, Map.of());
-        stage.world.runFor(330 * SECONDS);
-        write(stage, 0, null, 20);
-        restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-DAY)));
-        stage.world.runFor(5 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY));
-        stage.world.runFor(5 * SECONDS);
-        assertThat(items(stage)).hasSize(1);
-        stage.world.runFor(100 * SECONDS);
-        assertThat(items(stage)).isEmpty();
+        assertGoes(stage, 0, began + 40 * SECONDS, UNLOGGED);
     }
 
     @Test
@@ -142,7 +129,7 @@ class ExpiryScenarioTest {
     /** Of the servers, so many lose power, so many restart as processes, and the others run on. */
     @ParameterizedTest
     @CsvSource({"3, 0, 3, 1", "3, 0, 3, -1", "3, 0, 2, 1", "3, 2, 0, 1", "3, 2, 1, 1", "5, 2, 3, -1", "5, 4, 0, 1"})
-    void aLeapDuringARestartMakesItNeitherEarlyNorLate(int servers, int booted, int restarted, int direction) {
+    void aLeapDuringARestartChangesNothing(int servers, int booted, int restarted, int direction) {
         Stage stage = new Stage(1, servers, Map.of());
         long began = stage.world.now();
         write(stage, 0, null, 60);
@@ -154,7 +141,7 @@ class ExpiryScenarioTest {
         down.forEach(Machine::start);
         stage.rest();
 
-        assertGoes(stage, 0, began + 60 * SECONDS);
+        assertGoes(stage, 0, began + 60 * SECONDS, booted < 2 ? 0 : 10 * SECONDS + UNLOGGED);
     }
 
     /** One bad time server reaches the machines in turn, so the wall clocks bound the time only loosely at the restart. */
@@ -181,13 +168,13 @@ class ExpiryScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"5, 86400", "5, 4", "3, 86400", "7, 86400"})
-    void norDoesALeapOfMostMachinesThatRebootIfOneReturnsLate(int servers, int seconds) {
+    void aLeapOfMostMachinesThatRebootDeletesNothingEarlyIfOneReturnsLate(int servers, int seconds) {
         Stage stage = new Stage(1, servers, Map.of());
         long began = stage.world.now();
         write(stage, 0, null, 60);
         rebootMostWithALeap(stage, seconds);
 
-        assertGoes(stage, 0, began + 60 * SECONDS);
+        assertGoes(stage, 0, began + 60 * SECONDS, 20 * SECONDS + UNLOGGED);
     }
 
     /** The others cannot advance the time, so the 20 s in which it was not known may be lost. */
@@ -217,10 +204,10 @@ class ExpiryScenarioTest {
         all.getLast().start();
     }
 
-    /** The survivor restarts too, so that only its disk knows of the leap. */
+    /** The survivor reboots too, so that only its disk knows the time. */
     @ParameterizedTest
     @ValueSource(ints = {1, -1})
-    void aRecoveryKeepsTheLeadOfClocksThatOnceLeapt(int direction) {
+    void aRecoveryKeepsTheTimeAfterClocksHaveLeapt(int direction) {
         Stage stage = new Stage(1, 3, Map.of());
         stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(direction * DAY));
         stage.world.runFor(10 * SECONDS);
@@ -233,7 +220,7 @@ class ExpiryScenarioTest {
         stage.cluster.machines.subList(3, 5).forEach(machine -> machine.computer.jumpWallClock(direction * DAY));
         new Operator(stage.cluster).recover();
 
-        assertGoes(stage, 0, began + 120 * SECONDS);
+        assertGoes(stage, 0, began + 120 * SECONDS, stage.world.now() - began);
     }
 
     /** No server can tell this from a cluster that was without power for a day. */
@@ -243,40 +230,27 @@ class ExpiryScenarioTest {
         write(stage, 0, null, 600);
         restartAll(stage, () -> stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(DAY)));
         stage.world.runFor(10 * SECONDS);
-        List<Item> left = items(stage);
-        KnownIssue.shows(
-                "an item that is not due",
-                () -> assertThat(left).as("an item that is not due").hasSize(1));
+        assertThat(items(stage))
+                .singleElement()
+                .satisfies(item ->
+                        assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(580), Duration.ofSeconds(600)));
     }
 
     @ParameterizedTest
-    @CsvSource({"86400, true", "86400, false", "150, false"})
-    void timePassesWhileTheClusterIsDownAlsoAfterItsClocksWereSetBack(long setbackSeconds, boolean powerLoss) {
-        assertThat(itemsAfterASetbackAndAnOutage(setbackSeconds, powerLoss)).isEmpty();
-    }
-
-    /** No server can tell a correction that stays from a dip that ended during a shorter outage. */
-    @Test
-    void timePassesWhileAllMachinesAreOffForLongerThanTheirClocksWereSetBack() {
-        List<Item> left = itemsAfterASetbackAndAnOutage(150, true);
-        KnownIssue.shows(
-                "items that are due",
-                () -> assertThat(left).as("items that are due").isEmpty());
-    }
-
-    private static List<Item> itemsAfterASetbackAndAnOutage(long setbackSeconds, boolean powerLoss) {
+    @ValueSource(longs = {86400, 150})
+    void timePassesWhileOnlyTheProcessesAreDownAlsoAfterTheClocksWereSetBack(long setbackSeconds) {
         Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 1);
         stage.world.runFor(10 * SECONDS);
         stage.cluster.machines.forEach(machine -> machine.computer.jumpWallClock(-setbackSeconds * SECONDS));
         stage.world.runFor(10 * SECONDS);
         write(stage, 1, null, 100);
-        stage.cluster.machines.forEach(machine -> machine.stop(powerLoss));
+        stage.cluster.machines.forEach(machine -> machine.stop(false));
         stage.world.runFor(200 * SECONDS);
         stage.cluster.machines.forEach(Machine::start);
         stage.rest();
-        stage.world.runFor(10 * SECONDS);
-        return items(stage);
+        stage.world.runFor(3 * SECONDS);
+        assertThat(items(stage)).isEmpty();
     }
 
     @Test
@@ -302,20 +276,32 @@ class ExpiryScenarioTest {
     }
 
     @Test
-    void withoutTheTimeAWriteThatNeedsItIsRefusedAndAnExportWaits() {
+    void aWriteWithATimeToLiveNeedsOnlyItsOwnRanges() {
         Stage stage = new Stage(1, 3, Map.of());
-        write(stage, 0, null, 600);
-        censorReports(stage, Report.Builder::clearTime);
-        restartAll(stage, () -> {});
-        stage.client.onFailure(_ -> {});
+        stage.world.runFor(2 * SECONDS);
+        restartWithoutTheTime(stage);
 
-        assertThat(stage.client.writeNow(edit(stage, 1, null, 600)).error())
-                .extracting(MeanderException::code)
-                .isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(stage.client.readNow(EXPORT).error()).hasMessageContaining("has yet to tell");
+        long began = stage.world.now();
+        write(stage, 0, null, 20);
+        assertThat(stage.client.readNow(EXPORT).hits())
+                .singleElement()
+                .satisfies(hit ->
+                        assertThat(hit.item().timeLeft()).isBetween(Duration.ofSeconds(19), Duration.ofSeconds(21)));
+        assertGoes(stage, 0, began + 20 * SECONDS);
     }
 
-    /** With one server dead, the other two bound the time only to within the wrong clock's error. */
+    @Test
+    void beforeTheUpgradeItIsRefusedUntilTheControlRangeHasToldTheTime() {
+        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
+        write(stage, 0, null, 600);
+        restartWithoutTheTime(stage);
+        stage.client.onFailure(_ -> {});
+
+        assertThat(stage.client.writeNow(edit(stage, 0, null, 600)).error())
+                .extracting(MeanderException::code)
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void oneClockThatIsAheadTakesNoTimeFromExportedItems(long seed) {
@@ -364,12 +350,12 @@ class ExpiryScenarioTest {
 
     /** The homes come back with no rows in memory, and nothing but the deadline has them loaded. */
     @Test
-    void theTimeThatTheClusterIsDownCounts() {
+    void theTimeThatAllProcessesAreDownCounts() {
         Stage stage = new Stage(1, 3, Map.of());
         write(stage, 0, null, 20);
         write(stage, 1, null, 600);
         stage.world.runFor(3 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.forEach(machine -> machine.stop(false));
         stage.world.runFor(30 * SECONDS);
         stage.cluster.machines.forEach(Machine::start);
         stage.rest();
@@ -406,7 +392,7 @@ class ExpiryScenarioTest {
                 .toList();
         stage.client.write(all, outcomes -> {});
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 60 * MILLIS);
-        stage.world.runFor(2500 * MILLIS);
+        stage.world.runFor(1500 * MILLIS);
         for (int number = 0; number < all.size(); number++) {
             stage.client.write(List.of(edit(stage, number, null, 0)), outcomes -> {});
             stage.world.runFor(15 * MILLIS);
@@ -430,14 +416,18 @@ class ExpiryScenarioTest {
         stage.lead(Key.FIRST, ahead);
     }
 
-    private static void censorReports(Stage stage, Consumer<Report.Builder> censor) {
+    /** The control range's leader tells only itself, and does not lead the first bike's home. */
+    private static void restartWithoutTheTime(Stage stage) {
         stage.cluster.network.setCensor(message -> {
             Message.Builder copy = message.toBuilder();
-            if (message.getControl().hasReport()) {
-                censor.accept(copy.getControlBuilder().getReportBuilder());
+            if (message.getControlReply().hasReport()) {
+                copy.getControlReplyBuilder().getReportBuilder().clearTime();
             }
             return copy.build();
         });
+        restartAll(stage, () -> {});
+        List<Machine> all = stage.cluster.machines;
+        stage.lead(bike(0).stored().homeKey(), all.get((all.indexOf(stage.leader(Key.CONTROL)) + 1) % all.size()));
     }
 
     private static void restartAll(Stage stage, Runnable whileDown) {
@@ -449,10 +439,14 @@ class ExpiryScenarioTest {
 
     /** The simulated clocks' rates are off by up to 2.5%. */
     private static void assertGoes(Stage stage, int number, long due) {
+        assertGoes(stage, number, due, 0);
+    }
+
+    private static void assertGoes(Stage stage, int number, long due, long lostNanos) {
         long drift = (due - stage.world.now()) / 40;
         stage.world.runFor(due - drift - stage.world.now());
         assertThat(items(stage)).extracting(Item::id).contains(bike(number).id());
-        stage.world.runFor(5 * SECONDS + 2 * drift);
+        stage.world.runFor(5 * SECONDS + 2 * drift + lostNanos);
         assertThat(items(stage))
                 .extracting(Item::id)
                 .doesNotContain(bike(number).id());

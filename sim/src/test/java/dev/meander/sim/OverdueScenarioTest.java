@@ -5,7 +5,6 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.geo.Key;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
@@ -13,14 +12,10 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
-import dev.meander.wire.Message;
-import dev.meander.wire.TimeMemory;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,35 +31,7 @@ class OverdueScenarioTest {
         HALVES
     }
 
-    /** No leader of the control range has lasted for five minutes when the clocks are set back by an hour. */
-    @ParameterizedTest
-    @CsvSource({"0, true", "3, true", "0, false", "3, false"})
-    void aStartWithClocksThatAreBehindCostsAtMostFiveMinutes(int leaderChanges, boolean timeSaved) {
-        Stage stage = new Stage(1, 3, Map.of());
-        List<Machine> machines = stage.cluster.machines;
-        stage.world.runFor(200 * SECONDS);
-        for (int i = 1; i <= leaderChanges; i++) {
-            stage.lead(Key.CONTROL, machines.get(i % 3));
-            stage.world.runFor(200 * SECONDS);
-        }
-        Details details = new Details(null, Map.of(), 20_000, List.of());
-        Edit edit = new Edit(bike(0), stage.town.place(), 0, Condition.NONE, details);
-        assertThat(stage.client.writeNow(edit).error()).isNull();
-
-        machines.forEach(machine -> machine.stop(true));
-        machines.forEach(machine -> machine.computer.jumpWallClock(-3600 * SECONDS));
-        if (!timeSaved) {
-            misreportSavedTime(stage, machines, _ -> 0);
-        }
-        machines.forEach(Machine::start);
-        stage.world.runFor(340 * SECONDS);
-
-        SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
-        assertThat(found.error()).isNull();
-        assertThat(found.hits()).isEmpty();
-    }
-
-    /** The time was last logged minutes before, and nothing has been written for most of the item's life. */
+    /** Nothing has been written for most of the item's life. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aShortOutageInWhichTheClocksAreSetBackCostsOnlySeconds(long seed) {
@@ -86,39 +53,6 @@ class OverdueScenarioTest {
         SimClient.Result found = stage.client.readNow(all);
         assertThat(found.error()).isNull();
         assertThat(found.hits()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void oneServerThatHasSavedALaterTimeMakesNoItemGoEarly(int wrong) {
-        Stage stage = new Stage(1, 3, Map.of());
-        List<Machine> machines = stage.cluster.machines;
-        Details details = new Details(null, Map.of(), 60_000, List.of());
-        Edit edit = new Edit(bike(0), stage.town.place(), 0, Condition.NONE, details);
-        assertThat(stage.client.writeNow(edit).error()).isNull();
-        stage.world.runFor(5 * SECONDS);
-
-        machines.forEach(machine -> machine.stop(true));
-        misreportSavedTime(stage, List.of(machines.get(wrong)), millis -> millis + 3_600_000);
-        machines.forEach(Machine::start);
-        stage.world.runFor(30 * SECONDS);
-
-        assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
-                .hasSize(1);
-    }
-
-    private static void misreportSavedTime(Stage stage, List<Machine> by, LongUnaryOperator change) {
-        stage.cluster.network.setCensor(message -> {
-            String name = message.getControl().getReport().getServer().getName();
-            if (by.stream().noneMatch(machine -> machine.toString().equals(name))) {
-                return message;
-            }
-            Message.Builder changed = message.toBuilder();
-            TimeMemory.Builder saved =
-                    changed.getControlBuilder().getReportBuilder().getRememberedBuilder();
-            saved.setReachedMs(change.applyAsLong(saved.getReachedMs()));
-            return changed.build();
-        });
     }
 
     @ParameterizedTest
@@ -177,7 +111,7 @@ class OverdueScenarioTest {
     }
 
     private static Runnable kill(List<Machine> machines) {
-        machines.forEach(machine -> machine.stop(true));
+        machines.forEach(machine -> machine.stop(false));
         return () -> machines.forEach(Machine::start);
     }
 

@@ -10,7 +10,6 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,7 @@ class ZoneOutageScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"true, 0", "false, 0", "true, -1", "false, -1"})
-    void serversThatRestartWhileMostAreOutLearnTheTimeFromOneThatKeptIt(boolean leaderStays, int daysWrong) {
+    void itemsGoInTimeIfServersRestartWhileMostAreOut(boolean leaderStays, int daysWrong) {
         Stage stage = Stage.inZones(1, "aaabc");
         List<Machine> left = stage.cluster.machines.subList(3, 5);
         stage.lead(Key.CONTROL, left.getFirst());
@@ -45,8 +44,7 @@ class ZoneOutageScenarioTest {
         }
         stage.world.runFor(19 * SECONDS);
         assertThat(count(stage)).isEqualTo(ITEMS);
-        // Late by up to a tenth of the outage.
-        stage.world.runFor((1 + 5 + 14) * SECONDS);
+        stage.world.runFor((1 + 5) * SECONDS);
         assertThat(count(stage)).isZero();
     }
 
@@ -68,8 +66,7 @@ class ZoneOutageScenarioTest {
 
     @Test
     void norIfAllAre() {
-        int left = leftAfterAPause("aaabc", 2, 8);
-        KnownIssue.shows("items left", () -> assertThat(left).as("items left").isEqualTo(ITEMS));
+        assertThat(leftAfterAPause("aaabc", 2, 8)).isEqualTo(ITEMS);
     }
 
     /** Of items that are put after the pause, with ten seconds still to live once the zone is back. */

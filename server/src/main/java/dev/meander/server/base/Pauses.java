@@ -9,8 +9,8 @@ import dev.meander.protocol.Loop;
  * first message from a server that has run on: it then gains on the monotonic one by more than any drift. For the loop only.
  */
 public final class Pauses {
-    /** Pauses that add up to less make no expiry early, since that waits out the tolerance. */
-    private static final long LEAST_NANOS = WallClock.TOLERANCE_MILLIS / 2 * 1_000_000;
+    /** Pauses that add up to less are passed over. */
+    private static final long LEAST_NANOS = 1_000_000_000;
 
     private final Loop loop;
     private final CausalClock causal;

@@ -17,7 +17,7 @@ public record Services(
         VersionClock clock,
         Counters counters,
         ClusterVersion version,
-        WallClock wallClock,
+        ClusterTime clusterTime,
         SharedLock layout,
         WitnessTokens tokens) {
     public Services(
@@ -38,7 +38,7 @@ public record Services(
                 clock,
                 counters,
                 version,
-                new WallClock(loop, calls.causalClock()),
+                new ClusterTime(loop, calls.causalClock()),
                 new SharedLock(),
                 new WitnessTokens());
     }

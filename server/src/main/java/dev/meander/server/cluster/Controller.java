@@ -9,6 +9,7 @@ import dev.meander.placement.Forecast;
 import dev.meander.placement.Policy;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.ClusterVersion;
@@ -132,12 +133,17 @@ final class Controller {
         if (timed) {
             clocks.heard(report);
         }
-        ReportReply.Builder reply = clocks.answer()
+        ReportReply.Builder reply = ReportReply.newBuilder()
+                .setTime(clocks.answer())
                 .setEpoch(epoch)
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())
                 .setServersUp(Math.max(1, roster.up()));
+        if (host.version().current() < Protocol.SINCE_0_5) {
+            // A server of 0.4.0 saves the time only when it is told this.
+            reply.setLead(host.clockLead());
+        }
         Server listed = roster.get(report.getServer().getId());
         if (listed != null) {
             reply.setServer(listed);

@@ -3,8 +3,8 @@ package dev.meander.server.cluster;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
-import dev.meander.server.base.WallClock;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.ClockLead;
@@ -34,7 +34,7 @@ public interface Host {
     /** A new way to that node, which begins as the direct one. */
     Detour wayTo(long node, Detour.Traveller traveller);
 
-    WallClock wallClock();
+    ClusterTime clusterTime();
 
     /** The node keeps its own replicas' descriptors in it, serves it to others, and saves its servers. */
     ClusterMap map();

@@ -1,7 +1,8 @@
 package dev.meander.server.cluster;
 
 import dev.meander.placement.Traffic;
-import dev.meander.server.base.WallClock.Bounds;
+import dev.meander.protocol.Clocks;
+import dev.meander.server.base.ClusterTime;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
@@ -39,13 +40,8 @@ final class Reporter {
     /** What this server's wall clock showed when the last answer was given. */
     private @Nullable TimeBounds reading;
 
-    /** The time that it had kept until then, if it knew any. */
+    /** Likewise its copy of the cluster time, if it had any. */
     private @Nullable TimeBounds kept;
-
-    private boolean trustsKept;
-
-    /** What it had saved of that time then. */
-    private Report recalled = Report.getDefaultInstance();
 
     Reporter(Host host, ControlRoute route, Stalls stalls) {
         this.stalls = stalls;
@@ -108,10 +104,10 @@ final class Reporter {
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report);
             if (reading != null) {
-                report.setTime(reading).setTimeEpoch(epoch).mergeFrom(recalled);
+                report.setTime(reading).setTimeEpoch(epoch);
             }
             if (kept != null) {
-                report.setKeptTime(kept).setTrustsKeptTime(trustsKept);
+                report.setKeptTime(kept).setTrustsKeptTime(host.clusterTime().isCurrent());
             }
             long wallMillis = host.loop().wallMicros() / 1000;
             dueNanos = now + Timing.report(host.map());
@@ -133,15 +129,7 @@ final class Reporter {
         }
         answeredNanos = host.loop().nanos();
         mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
-        recalled = host.wallClock().saved.recall();
         learnTime(reply.getTime(), sentNanos, sentMillis);
-        if (reply.hasKeptTime()) {
-            TimeBounds peers = reply.getKeptTime();
-            host.wallClock().learnSecondHand(peers.getEarliestMs(), peers.getLatestMs(), sentNanos);
-        }
-        if (reply.hasLead()) {
-            host.wallClock().remember(reply.getLead());
-        }
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         host.setCores(reply.getCores());
@@ -164,16 +152,21 @@ final class Reporter {
                 .setEarliestMs(Math.min(sentMillis, nowMillis))
                 .setLatestMs(Math.max(sentMillis, nowMillis) + 1)
                 .build();
-        Bounds own = host.wallClock().since(sentNanos);
-        kept = own == null
+        ClusterTime time = host.clusterTime();
+        // The leader carries readings forward by its own clock. Following that much would give the time this clock's
+        // rate.
+        long slack = (long) (3 * Timing.report(host.map()) * (Clocks.DRIFT - 1)) / Timing.MILLI;
+        // A copy that a reboot or a pause has left behind is not reported, if the leader has a better one.
+        if (!time.isCurrent()) {
+            time.learn(told, sentNanos, slack);
+        }
+        long own = time.millis();
+        kept = own == 0
                 ? null
                 : told.toBuilder()
-                        .setEarliestMs(own.earliest())
-                        .setLatestMs(own.latest())
+                        .setEarliestMs(own - (host.loop().nanos() - sentNanos) / Timing.MILLI)
+                        .setLatestMs(own + 1)
                         .build();
-        trustsKept = host.wallClock().isCurrent();
-        if (told.getEarliestMs() > 0) {
-            host.wallClock().learn(told.getEarliestMs(), told.getLatestMs(), sentNanos);
-        }
+        time.learn(told, sentNanos, slack);
     }
 }

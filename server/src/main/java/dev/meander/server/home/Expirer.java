@@ -27,12 +27,12 @@ final class Expirer {
 
     /** Starts deletes until so many are running, as far as the queues that they join have room to spare. */
     void tick(int most) {
-        long expired = home.services.wallClock().expiredMillis();
+        long expired = home.time.expiredMillis();
         if (expired != 0 && home.state.mayBeDue(expired) && running.size() < most) {
             delete(expired, most);
         }
         if (expired != 0 && running.size() < most) {
-            home.findExpired(expired);
+            home.findExpired(home.time.expectedMillis());
         }
     }
 

@@ -2,7 +2,9 @@ package dev.meander.server.home;
 
 import static dev.meander.server.base.Counters.Event.CHANGES_RESUMED;
 
+import com.google.common.collect.ImmutableSet;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Leadership;
@@ -16,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +33,7 @@ final class HomeLeader {
     final GroundCaller ground;
     final HomeState state;
     final HomeLog log;
+    final Timekeeper time;
 
     private final HomeReads reads;
     private final Replica replica;
@@ -51,6 +55,7 @@ final class HomeLeader {
             Replicas replicas,
             GroundCaller ground,
             HomeReads reads,
+            Uptimes uptimes,
             Replica replica,
             Leadership leadership) {
         this.services = services;
@@ -63,6 +68,7 @@ final class HomeLeader {
         this.span = replica.span();
         this.inheritedIndex = leadership.lastIndex();
         this.log = new HomeLog(this, leadership);
+        this.time = new Timekeeper(this, uptimes, services.clusterTime());
     }
 
     @SuppressWarnings("ReferenceEquality") // the very same term
@@ -106,6 +112,7 @@ final class HomeLeader {
     void proceed() {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
+            time.resume();
             services.clock().observeRecent(state.highestVersion());
             services.clock().observe(state.forgotten());
             state.pending().forEach(pending -> {
@@ -135,6 +142,7 @@ final class HomeLeader {
     /** Starts to delete items that have expired, until so many such deletes are running. */
     void expire(int most) {
         if (resumed) {
+            time.tick();
             expirer.tick(most);
         }
     }
@@ -173,6 +181,13 @@ final class HomeLeader {
     /** Brings into memory the rows that have expired by this time, a few at a call. */
     void findExpired(long millis) {
         reads.patrolExpiries(replica, millis);
+    }
+
+    /** The servers of its voters. */
+    Set<Long> voters() {
+        return replica.descriptor().getMembers().getVotersList().stream()
+                .map(Ids::nodeOf)
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     Failure notLeader() {

@@ -121,7 +121,7 @@ final class HomeLog {
     /** Changes that are done ride along with the next writes, and get an entry of their own only if none come. */
     private void flush() {
         flushDue = false;
-        if (!home.isCurrent() || (done.isEmpty() && toLog.isEmpty() && toRenumber.isEmpty())) {
+        if (!home.isCurrent() || (done.isEmpty() && toLog.isEmpty() && toRenumber.isEmpty() && !home.time.hasNews())) {
             return;
         }
         List<Turn> writes = toLog;
@@ -138,6 +138,7 @@ final class HomeLog {
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDone(done);
         done.clear();
+        home.time.addNews(batch);
         again.forEach(turn -> batch.addAgain(turn.place()));
         batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
         batch.setNamesBases(true);
@@ -147,10 +148,10 @@ final class HomeLog {
                 leadership.recordWrite(turn.name.homeKey());
             }
             if (turn.write().getTtlMs() > 0 && batch.getLatestMs() == 0) {
-                batch.setLatestMs(home.services.wallClock().latestMillis());
+                batch.setLatestMs(home.time.latestMillis());
             }
             if (turn.write().getClient() == 0 && batch.getExpiredMs() == 0) {
-                batch.setExpiredMs(home.services.wallClock().expiredMillis());
+                batch.setExpiredMs(home.time.expiredMillis());
             }
         }
         Command command = Command.newBuilder().setHome(batch).build();

@@ -22,6 +22,7 @@ import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
+import dev.meander.wire.HomeTime;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
@@ -91,6 +92,8 @@ public final class HomeState implements RangeState {
     /** How many items have a deadline. */
     private long expiring;
 
+    private HomeTime time;
+
     /** Receipts up to this version have expired, so a write stamped below it may be a repeat that nobody can tell. */
     private long forgotten;
 
@@ -109,6 +112,7 @@ public final class HomeState implements RangeState {
         this.bytes = meta.getBytes();
         this.highestVersion = meta.getMark();
         this.expiring = meta.getExpiring();
+        this.time = meta.getTime();
         this.forgotten = meta.getForgotten();
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
@@ -163,6 +167,11 @@ public final class HomeState implements RangeState {
 
     void forgetCounts() {
         counts = null;
+    }
+
+    /** The rows' deadlines are in this time. */
+    HomeTime time() {
+        return time;
     }
 
     boolean hasExpiring() {
@@ -289,6 +298,7 @@ public final class HomeState implements RangeState {
         }
         HomeBatch batch = command.getHome();
         rows.pin(List.of());
+        time = batch.hasTime() ? batch.getTime() : time;
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
         }
@@ -458,7 +468,9 @@ public final class HomeState implements RangeState {
                     .setLon(write.getLon())
                     .setValue(write.getValue())
                     .setAttributes(
-                            write.getTtlMs() > 0 ? Attributes.withDeadline(attributes, row.deadline()) : attributes)
+                            write.getTtlMs() > 0
+                                    ? Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs())
+                                    : attributes)
                     .setFresh(!old.exists());
         }
         if (old.exists() && old.cell() != row.cell()) {
@@ -505,6 +517,13 @@ public final class HomeState implements RangeState {
     }
 
     private void mend(HomeMend mend, Changes changes) {
+        if (mend.getSetBack() && mend.getRowsList().stream().anyMatch(place -> place.getDeadlineMs() != 0)) {
+            // These were counted by clocks that the copy may not know. Its own stop, at the time that has the known
+            // skew.
+            time = expiring == 0
+                    ? HomeTime.getDefaultInstance()
+                    : time.toBuilder().clearClocks().build();
+        }
         for (Place place : mend.getRowsList()) {
             ItemName name = ItemName.of(place.getName());
             Pending dropped = pending.of(name, table().get(name));
@@ -521,7 +540,7 @@ public final class HomeState implements RangeState {
                     new HomeRow(
                             place.getCell(),
                             place.getVersion(),
-                            place.getDeadlineMs(),
+                            place.getDeadlineMs() == 0 ? 0 : Math.max(1, place.getDeadlineMs() - time.getSkewMs()),
                             row.liveReceipts(forgotten, sweep)),
                     changes);
         }
@@ -590,7 +609,8 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return cuts.describe(fence.describe(RangeMeta.newBuilder()))
+        RangeMeta.Builder meta = RangeMeta.newBuilder();
+        return cuts.describe(fence.describe(time.getReachedMs() == 0 ? meta : meta.setTime(time)))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(highestVersion)

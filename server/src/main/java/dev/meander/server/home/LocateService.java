@@ -7,7 +7,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerCursor;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
-import dev.meander.server.base.WallClock;
+import dev.meander.server.base.ClusterTime;
 import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
@@ -49,12 +49,12 @@ public final class LocateService {
     private final ReadQueue queue;
     private final HomeReads reads;
     private final GroundCaller ground;
-    private final WallClock clock;
+    private final ClusterTime clock;
 
     /** Requests that wait for the disk. */
     private int reading;
 
-    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WriteService writes, WallClock clock) {
+    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WriteService writes, ClusterTime clock) {
         this.ground = writes.ground;
         this.reads = reads;
         this.clock = clock;
@@ -130,7 +130,7 @@ public final class LocateService {
                 return Message.newBuilder().setFailure(replicas.notHere(key));
             }
             // An export begins with this question, and must not go by a guess for its items' time left.
-            if (request.getCountItems() && state.hasExpiring() && !clock.isKnown()) {
+            if (request.getCountItems() && state.hasExpiring() && clock.millis() == 0) {
                 return Wire.failed(
                         Failure.Code.UNAVAILABLE,
                         "items that expire need the time, and the control range has yet to tell it");

@@ -33,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turn implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
-    private static final long TIME_POLL_NANOS = 50_000_000;
-
-    /** A client waits for a whole stall, and would be in doubt if the refusal came later. */
-    private static final long TIME_REPLY_NANOS = 500_000_000;
 
     private final HomeLeader home;
     final ItemName name;
@@ -99,8 +95,10 @@ final class Turn implements GroundCaller.Sender {
         verdict = StepReply.Result.DONE;
         waitingNanos = home.services.loop().nanos();
         if (next.write().getTtlMs() > 0) {
-            // If this machine has just woken, nothing else may have told it so before it counts the deadline.
-            home.hearMajority(() -> admit(next));
+            home.time.await(() -> admit(next), failure -> {
+                answerQueued(failed(failure));
+                finish(failed(failure));
+            });
         } else {
             admit(next);
         }
@@ -134,31 +132,7 @@ final class Turn implements GroundCaller.Sender {
         long origin = home.state.table().cell(name);
         originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
         fresh = origin == HomeRow.NOWHERE && home.state.table().get(name).equals(HomeRow.ABSENT);
-        if (write.getTtlMs() > 0 && !home.services.wallClock().isCurrent()) {
-            awaitTime(next);
-        } else {
-            check(origin);
-        }
-    }
-
-    /** A server learns the time within a second or so of starting, or of a pause that stopped its clock. If it takes much longer, writes wait no more. */
-    private void awaitTime(Request next) {
-        home.services.loop().schedule(TIME_POLL_NANOS, () -> {
-            if (!home.isCurrent()) {
-                home.end();
-            } else if (home.services.wallClock().isCurrent()) {
-                admit(next);
-            } else if (home.services.wallClock().awaitedNanos()
-                    < home.services.map().failover().stallNanos() - TIME_REPLY_NANOS) {
-                awaitTime(next);
-            } else {
-                Failure failure = Wire.failure(
-                        Failure.Code.UNAVAILABLE,
-                        "a time to live needs the time, which the control range has yet to tell, or most clocks do not agree on");
-                answerQueued(failed(failure));
-                finish(failed(failure));
-            }
-        });
+        check(origin);
     }
 
     private static boolean needsInspection(Write write) {

@@ -46,12 +46,14 @@ public final class WriteService {
     final GroundCaller ground;
     private final HomeReads reads;
     private final WriteRoom room;
+    private final Uptimes uptimes;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
     public WriteService(Services services, Replicas replicas, StepService steps, HomeReads reads) {
         this.reads = reads;
         this.services = services;
         this.replicas = replicas;
+        this.uptimes = new Uptimes(services);
         this.room = new WriteRoom(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
                 services.settings().heap());
@@ -138,7 +140,7 @@ public final class WriteService {
         if (leadership == null || home.isHeld()) {
             return null;
         }
-        leader = new HomeLeader(services, replicas, ground, reads, home, leadership);
+        leader = new HomeLeader(services, replicas, ground, reads, uptimes, home, leadership);
         leaders.put(home.id(), leader);
         leader.proceed();
         return leader;

@@ -294,7 +294,7 @@ public final class QueryService {
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
         reply.setGoodForNanos(ranges.goodForNanos());
         services.counters().count(QUERIES);
-        return services.wallClock()
+        return services.clusterTime()
                 .tell(Message.newBuilder())
                 .setNanos(nowNanos)
                 .setQueryReply(reply.setLoad(queue.load())
@@ -377,7 +377,7 @@ public final class QueryService {
             return null;
         }
         services.counters().count(FETCHES);
-        return services.wallClock().tell(Message.newBuilder()).setFetchReply(reply);
+        return services.clusterTime().tell(Message.newBuilder()).setFetchReply(reply);
     }
 
     private Failure notHere(Key key) {

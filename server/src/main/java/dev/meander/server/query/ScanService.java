@@ -107,7 +107,7 @@ public final class ScanService {
                         new ScanPage(request, span),
                         page -> {
                             services.counters().count(SCANS);
-                            reply.accept(services.wallClock()
+                            reply.accept(services.clusterTime()
                                     .tell(Message.newBuilder())
                                     .setScanReply(
                                             page.reply().setRange(replica.id()).setIndex(index)));

@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.SavedTime;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;
@@ -108,7 +107,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.work = new DiskWork(this::isCheckpointUrgent, disk::scrubRead);
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
-        services.wallClock().saved.restore(saved.getTime());
+        services.clusterTime().restore(saved.getTime());
         services.clock().observe(saved.getClock());
         long resumed = causalClockToResume(saved, services.loop().uptime());
         services.calls().causalClock().observe(resumed);
@@ -419,13 +418,11 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     private void saveNode() {
-        SavedTime time = services.wallClock().saved;
-        boolean timeChanged = time.takeChanged();
         // Clients' stamps follow the clock also while nothing is written, so versions do not show how far it got.
         long clock = services.clock().now();
         // The checkpoint retires the log, and the causal clock in it.
         boolean clocksDue = clock - savedClock > CLOCK_STEP_MICROS || changes.bytes() > 0;
-        if (rollback.takeChanged() || identityChanged || timeChanged || clocksDue) {
+        if (rollback.takeChanged() || identityChanged || clocksDue) {
             identityChanged = false;
             savedClock = clock;
             NodeRecord.Builder node = NodeRecord.newBuilder()
@@ -438,8 +435,8 @@ public final class Persistence implements ReplicaHost.Store {
             // Read after the clock, so that a stall between the two cannot put the next start ahead.
             Uptime up = services.loop().uptime();
             node.setMachineBoot(up.boot()).setCausalAtBootNanos(node.getCausalNanos() - up.millis() * 1_000_000);
-            if (time.memory().getTimeMs() != 0) {
-                node.setTime(time.memory());
+            if (services.clusterTime().millis() != 0) {
+                node.setTime(services.clusterTime().save());
             }
             rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());

@@ -88,14 +88,14 @@ public final class Change {
 
     /** Whether it may be allowed after that one, if the item was there then, or was not. */
     boolean mayFollow(Change last, boolean present) {
-        if (!(present ? last.state.mayExist() : last.state.mayBeAbsent())) {
+        if (!(present ? last.state.mayExist() : last.state.mayBeAbsentBy(doneBy()))) {
             return false;
         }
         return present ? isAllowedBy(last) && last.state.mayMeet(details.where()) : !needsItem();
     }
 
     boolean mayBeRuledOutBy(Change last) {
-        return (last.state.mayBeAbsent() && needsItem())
+        return (last.state.mayBeAbsentBy(doneBy()) && needsItem())
                 || (last.state.mayExist() && !(isAllowedBy(last) && last.state.mustMeet(details.where())));
     }
 
@@ -109,6 +109,11 @@ public final class Change {
                 || condition.kind == Condition.Kind.VERSION
                 || !details.where().isEmpty()
                 || (details.patch() != null && !details.patch().inserts());
+    }
+
+    /** If it has happened at all. */
+    long doneBy() {
+        return outcome == Outcome.UNKNOWN ? Long.MAX_VALUE : end;
     }
 
     boolean saved() {

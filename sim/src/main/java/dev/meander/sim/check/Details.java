@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
 public record Details(@Nullable Patch patch, Map<String, Optional<Object>> fields, long ttlMillis, List<Clause> where) {
     public static final Details NONE = new Details(null, Map.of(), 0, List.of());
 
-    /** A time to live that no jumps of the clocks use up half of. Any shorter one may pass at once. */
+    /** A time to live that no run uses up half of. */
     public static final long LASTING_MILLIS = Duration.ofDays(3650).toMillis();
 
-    /** Whether an item with so much time left, where 0 is no deadline, may be gone at any moment. */
+    /** Whether an item with so much time left, where 0 is no deadline, may be gone before a run ends. */
     public static boolean isFleeting(long ttlMillis) {
         return ttlMillis > 0 && ttlMillis < LASTING_MILLIS / 2;
+    }
+
+    /** From the start of the call. The simulated clocks run fast by under 2.5%, and an item is allowed no more. */
+    long leastLifeNanos() {
+        return (long) (ttlMillis * 1e6 / 1.025);
     }
 
     /** A patch without a place keeps that too. */

@@ -78,7 +78,7 @@ final class ReadCheck {
     }
 
     private boolean mustMatch(Change change) {
-        return !change.state.mayBeAbsent()
+        return !change.state.mayBeAbsentBy(read.end())
                 && change.state.mustMeet(question.terms().where())
                 && change.state.places.stream().allMatch(place -> mustCount(change.name, place));
     }

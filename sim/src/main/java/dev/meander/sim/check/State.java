@@ -31,13 +31,17 @@ final class State {
     /** The times to live that it may have been given, in milliseconds; 0 for none. */
     private final Set<Long> ttls = new HashSet<>();
 
+    /** It cannot have expired before this. */
+    private long expiry = Long.MAX_VALUE;
+
     /** The state after the change, if it comes right after any of those states. */
     static State after(Change change, List<State> before) {
         State state = new State();
         state.deleted = change.isDelete();
         Details.Patch patch = change.details.patch();
         List<State> kept = patch == null ? List.of() : before;
-        boolean anew = patch == null || (patch.inserts() && before.stream().anyMatch(State::mayBeAbsent));
+        boolean anew = patch == null
+                || (patch.inserts() && before.stream().anyMatch(old -> old.mayBeAbsentBy(change.doneBy())));
         if (change.place != null) {
             state.places.add(change.place);
         } else {
@@ -50,7 +54,9 @@ final class State {
         }
         if (change.details.ttlMillis() > 0) {
             state.ttls.add(change.details.ttlMillis());
+            state.expiry = change.begin + change.details.leastLifeNanos();
         } else {
+            kept.forEach(old -> state.expiry = Math.min(state.expiry, old.expiry));
             inherit(state.ttls, kept, old -> old.ttls, anew, 0L);
         }
         for (String name : Change.FIELDS) {
@@ -65,8 +71,8 @@ final class State {
         return state;
     }
 
-    boolean mayBeAbsent() {
-        return deleted || ttls.stream().anyMatch(Details::isFleeting);
+    boolean mayBeAbsentBy(long time) {
+        return deleted || (expiry <= time && ttls.stream().anyMatch(Details::isFleeting));
     }
 
     boolean mayExist() {

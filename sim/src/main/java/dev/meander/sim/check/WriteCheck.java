@@ -46,8 +46,8 @@ final class WriteCheck {
         }
 
         if (item.visible(change.begin, change.end).stream()
-                .noneMatch(last ->
-                        last != change && (conflict ? change.mayBeRuledOutBy(last) : last.state.mayBeAbsent()))) {
+                .noneMatch(last -> last != change
+                        && (conflict ? change.mayBeRuledOutBy(last) : last.state.mayBeAbsentBy(change.end)))) {
             throw item.violation("writes in order", "nothing explains the outcome of #" + change.tag);
         }
     }

@@ -32,7 +32,7 @@ final class DiskCheck {
 
     private record Row(ItemName name, Key key) {}
 
-    private record Whereabouts(long cell, long version, long deadline) {}
+    private record Whereabouts(long cell, long version, boolean expires) {}
 
     private final SimCluster cluster;
 
@@ -144,11 +144,11 @@ final class DiskCheck {
     /** Null for a note, or the home row of a deleted item. */
     private static @Nullable Whereabouts whereabouts(Row row, Object content) {
         if (content instanceof HomeRow home) {
-            return home.exists() ? new Whereabouts(home.cell(), home.version(), home.deadline()) : null;
+            return home.exists() ? new Whereabouts(home.cell(), home.version(), home.deadline() != 0) : null;
         }
         byte[] bytes = ((ByteString) content).toByteArray();
         return GroundRows.isItem(row.name.bytes())
-                ? new Whereabouts(row.key.cell(), Rows.version(bytes, 0), GroundRows.deadline(bytes))
+                ? new Whereabouts(row.key.cell(), Rows.version(bytes, 0), GroundRows.deadline(bytes) != 0)
                 : null;
     }
 

@@ -204,6 +204,11 @@ public final class Workload {
         return world.chance(0.6) ? move(bouncer) : patch(bouncer.name, bouncer.town, Condition.NONE, 0, List.of());
     }
 
+    /** In milliseconds. Four in ten are under 3 s, and some outlast any fault. */
+    private long shortLife() {
+        return (long) Math.pow(world.between(1, 35), 3);
+    }
+
     private Edit patch(Name name, Town town, Condition condition, long ttlMillis, List<Clause> where) {
         Point place = world.chance(0.75) ? town.place() : null;
         Details.Patch patch = new Details.Patch(world.chance(0.7), place != null && world.chance(0.3));
@@ -240,7 +245,7 @@ public final class Workload {
             case 2, 3 -> new Condition(Condition.Kind.VERSION, versions.getOrDefault(name, 1L));
             default -> Condition.NONE;
         };
-        long ttlMillis = world.chance(0.15) ? world.between(1, 3000) : world.chance(0.1) ? Details.LASTING_MILLIS : 0;
+        long ttlMillis = world.chance(0.15) ? shortLife() : world.chance(0.1) ? Details.LASTING_MILLIS : 0;
         List<Clause> where = where(0.15);
         if (world.chance(0.3)) {
             return patch(name, world.pick(towns), condition, ttlMillis, where);

@@ -13,7 +13,10 @@ public final class Computer {
     public final Processor processor;
     final World world;
     private final String name;
-    private final double clockRate;
+    private double clockRate;
+
+    /** What its clocks read, less what the present rate accounts for. */
+    private long carriedNanos;
 
     /** The computer whose clocks and pauses it shares; itself, unless it stands for another process there. */
     private Computer host = this;
@@ -53,6 +56,13 @@ public final class Computer {
 
     public void jumpWallClock(long nanos) {
         wallOffsetMicros += nanos / MICROS;
+    }
+
+    /** From now on its clocks advance so many seconds in a true one. */
+    public void setClockRate(double rate) {
+        long before = elapsedNanos();
+        clockRate = rate;
+        carriedNanos += before - elapsedNanos();
     }
 
     public long sentMessages() {
@@ -117,7 +127,7 @@ public final class Computer {
     }
 
     long elapsedNanos() {
-        return (long) ((world.now() - missedNanos() + processor.backlogNanos()) * clockRate);
+        return carriedNanos + (long) ((world.now() - missedNanos() + processor.backlogNanos()) * clockRate);
     }
 
     long wallMicros() {

@@ -1,0 +1,105 @@
+package dev.meander.server.base;
+
+import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Loop.Uptime;
+import dev.meander.wire.Message;
+import dev.meander.wire.TimeBounds;
+import dev.meander.wire.TimeMemory;
+import dev.meander.wire.UptimeReply;
+
+/**
+ * This server's copy of the <em>cluster time</em>: milliseconds that all servers share, in which the ground holds
+ * deadlines, so that any server can say how long an item has left. It starts from the wall clocks, once in a cluster's
+ * life, and from then on runs on the machines' uptimes. The control range's leader keeps the copies together.
+ *
+ * <p>It does not decide when an item goes: each home has a time of its own for that. For the loop only, but for
+ * {@link #tell}.
+ */
+public final class ClusterTime {
+    /** Readers are told a time that is so much later, or one copy being ahead would show more time left than was given. */
+    private static final long TOLD_AHEAD_MILLIS = 100;
+
+    /** A leader of 0.4.0 gives wider bounds than this while the wall clocks disagree. */
+    private static final long VAGUE_MILLIS = 5000;
+
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
+    public final MachineClock machine;
+    public final Pauses pauses;
+
+    private final Loop loop;
+
+    /** The time less the machine's uptime. */
+    private volatile long offsetMillis = UNKNOWN;
+
+    /** When it asked for the last answer that it has taken since its start. */
+    private long askedNanos = UNKNOWN;
+
+    ClusterTime(Loop loop, CausalClock causal) {
+        this.loop = loop;
+        this.machine = new MachineClock(loop);
+        this.pauses = new Pauses(loop, causal);
+    }
+
+    /** After a boot it resumes where it was saved, since nothing but a wall clock says how long the machine was off. */
+    public void restore(TimeMemory saved) {
+        if (saved.getTimeMs() != 0) {
+            Uptime up = machine.read();
+            offsetMillis = up.boot() == saved.getBoot() && up.millis() >= saved.getUptimeMs()
+                    ? saved.getTimeMs() - saved.getUptimeMs()
+                    : Math.max(saved.getTimeMs(), saved.getReachedMs()) - up.millis();
+        }
+    }
+
+    public TimeMemory save() {
+        UptimeReply now = read();
+        return TimeMemory.newBuilder()
+                .setTimeMs(now.getClusterMs())
+                .setReachedMs(now.getClusterMs())
+                .setBoot(now.getBoot())
+                .setUptimeMs(now.getUptimeMs())
+                .build();
+    }
+
+    /** Takes bounds that held at some instant between that one and now, unless the copy is within the slack of them. */
+    public void learn(TimeBounds told, long sinceNanos, long slackMillis) {
+        if (told.getEarliestMs() == 0 || told.getLatestMs() - told.getEarliestMs() > VAGUE_MILLIS) {
+            return;
+        }
+        long latest = told.getLatestMs() + (loop.nanos() - sinceNanos) / 1_000_000;
+        long own = millis();
+        if (own < told.getEarliestMs() - slackMillis || own > latest + slackMillis) {
+            offsetMillis = Math.clamp(own, told.getEarliestMs(), latest) - machine.millis();
+        }
+        askedNanos = sinceNanos;
+    }
+
+    /** 0 until a server with a new disk has been told. */
+    public long millis() {
+        long offset = offsetMillis;
+        return offset == UNKNOWN ? 0 : offset + machine.millis();
+    }
+
+    public UptimeReply read() {
+        Uptime up = machine.read();
+        return UptimeReply.newBuilder()
+                .setBoot(up.boot())
+                .setUptimeMs(up.millis())
+                .setClusterMs(millis())
+                .build();
+    }
+
+    /** Whether it has been told the time since its start, and since any pause that it knows of. */
+    public boolean isCurrent() {
+        return !pauses.anySince(askedNanos);
+    }
+
+    /** Puts into the reply to a read the time from which its items' time left is counted. */
+    public Message.Builder tell(Message.Builder reply) {
+        long millis = millis();
+        return millis == 0
+                ? reply.setTimeMs(loop.wallMicros() / 1000).setTimeIsGuessed(true)
+                : reply.setTimeMs(millis + TOLD_AHEAD_MILLIS);
+    }
+}

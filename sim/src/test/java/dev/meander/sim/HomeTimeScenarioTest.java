@@ -1,0 +1,197 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Rollout;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A home's time over an item's long life. The clocks run true unless a test says otherwise, so no drift is allowed for. */
+class HomeTimeScenarioTest {
+    private static final Key HOME = bike(0).stored().homeKey();
+
+    @Test
+    void oneFastClockMakesNothingEarly() {
+        assertTheLeadersRateDoesNotCount(1.045);
+    }
+
+    @Test
+    void oneSlowClockMakesNothingLate() {
+        assertTheLeadersRateDoesNotCount(0.955);
+    }
+
+    private static void assertTheLeadersRateDoesNotCount(double rate) {
+        Stage stage = stage(3);
+        stage.leader(HOME).computer.setClockRate(rate);
+        stage.lead(Key.CONTROL, stage.leader(HOME));
+        long due = put(stage, 0, 1800);
+        stage.world.runFor(1700 * SECONDS);
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    @Test
+    void changesOfLeaderAndRestartsLoseNoTime() {
+        Stage stage = stage(3);
+        long due = put(stage, 0, 900);
+        for (int i = 0; stage.world.now() < due - 60 * SECONDS; i++) {
+            List<Machine> down = i % 5 == 0 ? stage.cluster.machines : List.of(stage.leader(HOME));
+            down.forEach(machine -> machine.stop(false));
+            stage.world.runFor(7 * SECONDS);
+            down.forEach(Machine::start);
+            stage.rest();
+            stage.lead(HOME, stage.cluster.machines.get(i % 3));
+        }
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    @Test
+    void rebootsOfOneMachineAfterAnotherLoseNoTime() {
+        Stage stage = stage(3);
+        long due = put(stage, 0, 600);
+        for (int i = 0; stage.world.now() < due - 60 * SECONDS; i++) {
+            Machine machine = stage.cluster.machines.get(i % 3);
+            machine.stop(true);
+            stage.world.runFor(20 * SECONDS);
+            machine.start();
+            stage.world.runFor(4 * SECONDS);
+        }
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    @Test
+    void splitsAndMovesToOtherServersLoseNoTime() {
+        Stage stage = stage(6);
+        long due = put(stage, 0, 400);
+        for (int i = 0; stage.world.now() < due - 60 * SECONDS; i++) {
+            stage.place(HOME, stage.cluster.machines.subList(i % 2 * 3, i % 2 * 3 + 3));
+            if (i == 1) {
+                stage.split(HOME);
+            }
+            stage.world.runFor(5 * SECONDS);
+        }
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    /** The rest of the cluster runs on, so the cluster time gets ahead of the home's. */
+    @Test
+    void newItemsShowTheirTimeLeftAfterTheirHomeHasLostTime() {
+        Stage stage = stage(7);
+        List<Machine> holders = stage.cluster.machines.subList(0, 3);
+        stage.place(Key.CONTROL, stage.cluster.machines.subList(4, 7));
+        stage.place(HOME, holders);
+        put(stage, 0, 1000);
+        holders.forEach(machine -> machine.stop(true));
+        stage.world.runFor(40 * SECONDS);
+        holders.forEach(Machine::start);
+        stage.rest();
+
+        long due = put(stage, 0, 30);
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadlinesFromBeforeTheUpgradeAreKept(boolean wallClocksLeap) {
+        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
+        stage.cluster.machines.forEach(machine -> machine.computer.setClockRate(1));
+        long due = put(stage, 0, 120);
+        for (Machine machine : stage.cluster.machines) {
+            machine.computer.jumpWallClock(wallClocksLeap ? 86_400 * SECONDS : 0);
+            machine.install(Rollout.NEW, _ -> {}, (_, _) -> {});
+            machine.stop(false);
+            machine.start();
+            stage.rest();
+        }
+        stage.cluster.await("the upgrade", 30, () -> {
+            var _ = stage.client.client.control(Rollout.UPGRADE);
+            return stage.leader(HOME).host().version().current() == Rollout.NEW.newest();
+        });
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    @Test
+    void anIdleHomeLogsItsTimeOnlyWhileItHasItemsThatExpire() {
+        Stage stage = stage(3);
+        long due = put(stage, 0, 100);
+        stage.world.runFor(5 * SECONDS);
+        long before = applied(stage);
+        stage.world.runFor(90 * SECONDS);
+        assertThat(applied(stage) - before).isBetween(8L, 11L);
+
+        assertGoes(stage, due);
+        stage.world.runFor(60 * SECONDS);
+        before = applied(stage);
+        stage.world.runFor(60 * SECONDS);
+        assertThat(applied(stage)).isEqualTo(before);
+    }
+
+    private static long applied(Stage stage) {
+        return stage.leader(HOME)
+                .node()
+                .appliedIndexes()
+                .getOrDefault(stage.cluster.rangeOf(HOME).getId(), 0L);
+    }
+
+    private static Stage stage(int servers) {
+        Stage stage = new Stage(1, servers, Map.of());
+        stage.cluster.computers().forEach(computer -> computer.setClockRate(1));
+        return stage;
+    }
+
+    /** Gives the true time at which it is due. */
+    private static long put(Stage stage, int number, int ttlSeconds) {
+        long began = stage.world.now();
+        Details details = new Details(null, Map.of(), 1000L * ttlSeconds, List.of());
+        assertThat(stage.client
+                        .writeNow(new Edit(bike(number), stage.town.place(), 0, Condition.NONE, details))
+                        .error())
+                .isNull();
+        return began + ttlSeconds * SECONDS;
+    }
+
+    private static void assertTimeLeft(Stage stage, int number, long due) {
+        for (Question question : List.of(Question.search(stage.town.whole()), Question.export(List.of()))) {
+            assertThat(read(stage, question))
+                    .filteredOn(item -> item.id().equals(bike(number).id()))
+                    .singleElement()
+                    .satisfies(item -> assertThat(item.timeLeft())
+                            .isCloseTo(Duration.ofNanos(due - stage.world.now()), Duration.ofMillis(1500)));
+        }
+    }
+
+    private static void assertGoes(Stage stage, long due) {
+        Question all = Question.search(stage.town.whole());
+        stage.world.runFor(due - 10 * MILLIS - stage.world.now());
+        assertThat(read(stage, all)).hasSize(1);
+        stage.world.runFor(3 * SECONDS);
+        assertThat(read(stage, all)).isEmpty();
+    }
+
+    private static List<Item> read(Stage stage, Question question) {
+        SimClient.Result result = stage.client.readNow(question);
+        assertThat(result.error()).isNull();
+        return result.hits().stream().map(Hit::item).toList();
+    }
+}
