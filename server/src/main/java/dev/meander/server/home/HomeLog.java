@@ -61,7 +61,7 @@ final class HomeLog {
 
     /** See {@link Admission#invite}. */
     boolean invite() {
-        return admission.invite();
+        return leadership.whyPaused() == null && admission.invite();
     }
 
     void add(Turn turn) {
@@ -128,8 +128,9 @@ final class HomeLog {
         toLog = new ArrayList<>();
         toLogBytes = 0;
         Failure obstacle = leadership.obstacle();
-        if (obstacle != null) {
-            writes.forEach(turn -> turn.finish(failed(obstacle)));
+        Failure refusal = obstacle != null || writes.isEmpty() ? obstacle : leadership.whyPaused();
+        if (refusal != null) {
+            writes.forEach(turn -> turn.finish(failed(refusal)));
             return;
         }
         List<Turn> again = toRenumber;
