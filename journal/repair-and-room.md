@@ -49,3 +49,6 @@ The first test counted a tight server's replicas, and failed with 11 against 8. 
 
 With each rule taken out, nine cases of `PlannerTest`, `EvacuationScenarioTest` and `FullFollowerScenarioTest` fail. The last was an expected failure: a replica below half of its reserve
 never caught up. It is now replaced like any other on a full server.
+
+On real processes, one run each: with three of a zone's four servers dead, nothing moved and no call failed. With two disks of nine filled 50 s apart, both servers ended with no replicas,
+and none of the 1,500 writes of the last 15 s was refused.
