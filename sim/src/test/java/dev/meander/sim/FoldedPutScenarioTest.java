@@ -10,10 +10,10 @@ import dev.meander.client.Outcome;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Puts of one item that queue in a client are folded into the last, wherever each is going. */
@@ -35,14 +35,18 @@ class FoldedPutScenarioTest {
 
         List<Outcome> outcomes = new ArrayList<>();
         stage.client.write(
-                List.of(Edit.put(bike(0), sound), Edit.put(bike(0), sound), Edit.put(bike(0), down)), outcomes::addAll);
-        stage.cluster.await("the writes", 11, () -> outcomes.size() == 3);
+                Stream.of(sound, sound, sound, down, down)
+                        .map(place -> Edit.put(bike(0), place))
+                        .toList(),
+                outcomes::addAll);
+        stage.cluster.await("the writes", 11, () -> outcomes.size() == 5);
 
         assertThat(outcomes.getFirst().error()).isNull();
         assertThat(outcomes.getLast().error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
-        Outcome second = outcomes.get(1);
-        KnownIssue.shows(
-                "UNAVAILABLE",
-                () -> assertThat(second.saved() ? null : second.error().code()).isNull());
+        assertThat(outcomes.get(1).error()).isNull();
+        assertThat(outcomes.get(2).error()).isNull();
+        assertThat(outcomes.get(2).version()).isGreaterThan(outcomes.get(1).version());
+        assertThat(outcomes.get(3).error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        stage.put(bike(0), sound);
     }
 }

@@ -10,6 +10,7 @@ import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A write from when it is submitted until it has an outcome. */
@@ -39,7 +40,7 @@ public final class PendingWrite {
     final long ownDeadlineNanos;
     /** The earliest of its own and those of the puts that it stands for. */
     long deadlineNanos;
-    /** It stands for puts that have been taken out of a released write, and holds no place in its name's line. */
+    /** It has been split off from a released write, whose other part holds the place in its name's line. */
     boolean shed;
     /** 0 until it is first sent. */
     long stamp;
@@ -146,6 +147,25 @@ public final class PendingWrite {
         superseded.subList(0, late).clear();
         deadlineNanos = superseded.isEmpty() ? ownDeadlineNanos : superseded.get(0).ownDeadlineNanos;
         return last;
+    }
+
+    /**
+     * For a write that is about to be refused. Takes out the newest superseded put that passes the test, which then stands for
+     * those before it and holds this one's place in the line. Null if there is none.
+     */
+    @Nullable
+    PendingWrite unfold(Predicate<PendingWrite> test) {
+        for (int i = superseded.size() - 1; i >= 0; i--) {
+            PendingWrite earlier = superseded.get(i);
+            if (test.test(earlier)) {
+                earlier.superseded = new ArrayList<>(superseded.subList(0, i));
+                earlier.deadlineNanos = deadlineNanos;
+                superseded.subList(0, i + 1).clear();
+                shed = true;
+                return earlier;
+            }
+        }
+        return null;
     }
 
     Write toWire() {

@@ -209,12 +209,19 @@ public final class Writer implements Lanes.Owner {
 
     /**
      * The refusal holds for the writes that have waited behind this one and need the same ranges. Those that have no time
-     * left for one of their own share it, since sending them would leave them in doubt.
+     * left for one of their own share it, since sending them would leave them in doubt. A put that was folded into this one,
+     * and does not need the same ranges, gets an attempt of its own if it has the time.
      */
     private void refuseWithFollowers(PendingWrite refused, Failure failure, long now) {
         long horizon = now + REFUSAL_NANOS;
-        PendingWrite next = refused.inDoubt ? null : order.behind(refused);
+        PendingWrite spared = refused.inDoubt
+                ? null
+                : refused.unfold(put -> put.ownDeadlineNanos > horizon && !needsAllOf(put.write, refused.write));
+        PendingWrite next = refused.inDoubt || spared != null ? null : order.behind(refused);
         refuse(refused, failure);
+        if (spared != null) {
+            release(spared);
+        }
         while (next != null && !next.done && next.deadlineNanos <= horizon && needsAllOf(next.write, refused.write)) {
             PendingWrite after = next.ownDeadlineNanos <= horizon ? order.behind(next) : null;
             refuse(next.takeLate(horizon), failure);
