@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.testkit.FreshJvm;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,9 +33,16 @@ class LargeValuesTest {
                 .isEqualTo(20);
     }
 
-    /** In the first two heaps each value takes 2 MiB. In the others the values share pages. */
+    /** In the first four heaps each value takes 2 MiB, though two are reported as a power of two. In the others the values share pages. */
     @ParameterizedTest
-    @CsvSource({"200, 530000, 40", "100, 300000, 20", "256, 530000, 100", "128, 300000, 150"})
+    @CsvSource({
+        "200, 530000, 40",
+        "100, 300000, 20",
+        "255, 530000, 40",
+        "127, 300000, 20",
+        "258, 530000, 100",
+        "130, 300000, 150"
+    })
     void theyCountWithWhatTheyTakeOfASmallHeapUnderZgc(int heapMib, String valueBytes, String fitting)
             throws Exception {
         Process application =
@@ -46,15 +51,11 @@ class LargeValuesTest {
         assertThat(application.waitFor()).as("exit code").isZero();
     }
 
-    /** ZGC chooses its pages by the size that is asked for, and then reports 256 MiB. */
-    @Test
-    void theyDoSoInAHeapThatIsRoundedUp() {
-        KnownIssue.shows("exit code", () -> theyCountWithWhatTheyTakeOfASmallHeapUnderZgc(255, "530000", "40"));
-    }
-
-    @Test
-    void aSmallHeapNeedsNoManagementModule() throws Exception {
-        List<String> flags = List.of("-Xmx200m", "--limit-modules", "java.base,java.logging,jdk.unsupported");
+    @ParameterizedTest
+    @ValueSource(strings = {"-XX:+UseG1GC", "-XX:+UseZGC"})
+    void aSmallHeapNeedsNoManagementModule(String collector) throws Exception {
+        List<String> flags =
+                List.of(collector, "-Xmx200m", "--limit-modules", "java.base,java.logging,jdk.unsupported");
 
         assertThat(FreshJvm.start(flags, Application.class, "530000", "10").waitFor())
                 .as("exit code")

@@ -34,15 +34,16 @@ public final class ArraySpace {
      * rounded down to a power of two. An array of over half a page counts as a whole one with any collector.
      */
     private static long mostSharingBytes() {
-        long bytes =
-                Math.max(PAGE_BYTES, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 32)) / 8;
-        return bytes < PAGE_BYTES / 2 && isZgc() ? bytes : Long.MAX_VALUE;
+        // ZGC goes by the size that was asked for, which may be just under the one that it reports.
+        long heapBytes = Runtime.getRuntime().maxMemory() - 1;
+        long bytes = Math.max(PAGE_BYTES, Long.highestOneBit(heapBytes / 32)) / 8;
+        return bytes < PAGE_BYTES / 2 && mayBeZgc() ? bytes : Long.MAX_VALUE;
     }
 
     /** A runtime that was linked without that module cannot tell. */
-    private static boolean isZgc() {
-        return ModuleLayer.boot().findModule("java.management").isPresent()
-                && ManagementFactory.getGarbageCollectorMXBeans().stream()
+    private static boolean mayBeZgc() {
+        return ModuleLayer.boot().findModule("java.management").isEmpty()
+                || ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .anyMatch(collector -> collector.getName().startsWith("ZGC"));
     }
 }
