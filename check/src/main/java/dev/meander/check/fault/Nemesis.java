@@ -103,6 +103,9 @@ public final class Nemesis {
             }
             case PAUSE -> during(minority, rig::freeze, rig::thaw);
             case ONE_STAYS_DOWN -> disks.oneStaysDown();
+            case ZONE_STAYS_DOWN -> new SiteOutages(rig, outages, random).zoneStaysDown();
+            case FADING_POWER -> new SiteOutages(rig, outages, random).fadingPower();
+            case ZONE_AND_ONE -> new SiteOutages(rig, outages, random).zoneAndOne();
             case WIPE -> disks.wipe(one);
             case OLD_DISK -> disks.oldDisk(one);
             case OLD_DISK_ALONE -> disks.oldDiskAlone();

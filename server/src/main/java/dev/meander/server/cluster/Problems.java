@@ -212,11 +212,14 @@ final class Problems {
         add(
                 waiting,
                 "Servers that wait for a peer to confirm that their disks are not old copies",
-                bringBack(awaited)
-                        + (vouchable.isEmpty()
-                                ? ""
-                                : " But if you know that the disk of " + some(vouchable)
-                                        + " was not restored, `meander vouch NAME` is enough."));
+                vouchable.isEmpty()
+                        ? bringBack(awaited)
+                        : "Bring back " + some(List.copyOf(awaited))
+                                + ". If that cannot be done, and you know that no waiting disk was restored from a copy,"
+                                + " run `meander vouch --all`."
+                                + (vouchable.size() < waiting.size()
+                                        ? " Any that wait after that need `meander recover`."
+                                        : ""));
         add(
                 outdated,
                 "Servers whose disks are old copies",

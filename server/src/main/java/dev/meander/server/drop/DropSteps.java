@@ -98,6 +98,7 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
         Command command = Command.newBuilder()
                 .setDrop(step.toBuilder().setClock(services.clock().now()))
                 .build();
+        leader.addHearsay(request.getDisksList());
         if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {
             lost.run();
         }

@@ -138,6 +138,7 @@ final class Rounds {
             if (reply.hasDropStepReply() && !result.getPending() && span.contains(part.span.start())) {
                 steps++;
                 home.rollback().hear(result.getDisksList());
+                home.leader().addHearsay(result.getDisksList());
                 obstacle = part.attempts > 0 ? "" : obstacle;
                 taken.accept(part.span.start(), result);
                 add(new Span(span.end(), part.span.end()));

@@ -10,6 +10,8 @@ public enum Fault {
     POWER_LOSS,
     /** Every server loses power at once. */
     BLACKOUT,
+    /** Every server loses power, at once or in turn, and some stay dead while nothing else is wrong. The rest must serve. */
+    SITE_OUTAGE,
     PAUSE,
     /** A pause in the middle of a task. */
     STUMBLE,

@@ -77,6 +77,7 @@ public final class Nemesis {
             case CLEAN_STOP -> cleanStop(victim);
             case POWER_LOSS -> stop(victim, true);
             case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
+            case SITE_OUTAGE -> siteOutage();
             case PAUSE -> pause(anyProcess(victim));
             case SUSPEND ->
                 later(suspensions.suspend(world.chance(0.3) ? world.pick(cluster.clients).computer : victim.computer));
@@ -135,7 +136,7 @@ public final class Nemesis {
 
     private boolean allowed(Fault fault) {
         return switch (fault) {
-            case FAILED_SYNC, WIPED_DISK, RECENT_DISK, OLD_DISK, LOST_MAJORITY -> sound();
+            case FAILED_SYNC, WIPED_DISK, RECENT_DISK, OLD_DISK, LOST_MAJORITY, SITE_OUTAGE -> sound();
             case DEATH, DRAIN -> !shrunk && cluster.machines.size() >= 2 * SimCluster.REPLICAS && sound();
             case NEW_SERVER -> cluster.machines.size() < MAX_SERVERS;
             case BAD_WEATHER -> !storm;
@@ -417,6 +418,13 @@ public final class Nemesis {
         calm();
         meddler.stop();
         new MajorityCheck(cluster, world.pick(towns).place()).run();
+        meddler.start();
+    }
+
+    private void siteOutage() {
+        calm();
+        meddler.stop();
+        new SiteOutage(cluster).run();
         meddler.start();
     }
 

@@ -6,6 +6,7 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the shipped {@code meander vouch}, in a process of its own. It runs the world, so it is not for use in an event. */
 public final class Vouches {
@@ -28,15 +29,18 @@ public final class Vouches {
     }
 
     public static void give(SimCluster cluster, Machine machine) {
+        run(cluster, machine.host().self().getName());
+    }
+
+    public static void giveToAll(SimCluster cluster) {
+        run(cluster, null);
+    }
+
+    private static void run(SimCluster cluster, @Nullable String name) {
         SimLoop loop = new SimLoop(cluster.network.add("voucher" + cluster.world.events(), 0));
         List<String> seeds = List.copyOf(Lists.transform(cluster.machines, any -> any.computer.address()));
-        CompletableFuture<Void> result = Vouching.start(
-                loop,
-                cluster.network.attach(loop),
-                seeds,
-                0,
-                machine.host().self().getName());
-        cluster.await("the operator's word to reach " + machine, 60, result::isDone);
+        CompletableFuture<Vouching.Outcome> result = Vouching.start(loop, cluster.network.attach(loop), seeds, 0, name);
+        cluster.await("the end of `vouch`", 60, result::isDone);
         cluster.network.kill(loop, false);
         if (result.isCompletedExceptionally()) {
             throw new Violation("vouch", result.exceptionNow().getMessage() + cluster.describe());

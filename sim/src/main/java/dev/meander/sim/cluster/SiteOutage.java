@@ -1,0 +1,110 @@
+package dev.meander.sim.cluster;
+
+import static dev.meander.sim.world.World.SECONDS;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.ClusterQuorum;
+import dev.meander.sim.world.World;
+import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * All servers lose power, at once or one after another, and some stay dead. Every range keeps a majority, and must have a
+ * leader within 30 s of the others' start. It may take one {@code vouch --all}, but not if the power went at once, and the
+ * dead servers with any one other are no quorum.
+ */
+final class SiteOutage {
+    private final SimCluster cluster;
+    private final World world;
+
+    SiteOutage(SimCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    void run() {
+        cluster.await(
+                "a moment without moves",
+                120,
+                () -> cluster.fullyReplicated()
+                        && cluster.ranges(Span.ALL).stream().allMatch(RestCheck::isSteady));
+        List<Machine> all = new ArrayList<>(cluster.running());
+        Collections.shuffle(all, world.random());
+        boolean upgraded =
+                all.stream().allMatch(machine -> machine.host().version().current() >= Protocol.SINCE_0_5);
+        Map<Machine, Long> ids = new HashMap<>();
+        all.forEach(machine -> ids.put(machine, machine.host().self().getId()));
+        long gapNanos = world.chance(0.5) ? 0 : world.between(1, 2 * SECONDS);
+        ClusterMap last = new ClusterMap(1);
+        for (Machine machine : all) {
+            machine.ranges().forEach(local -> last.learn(local.hint()));
+            machine.stop(true);
+            if (gapNanos > 0) {
+                world.runFor(world.between(0, gapNanos));
+            }
+        }
+        List<RangeDescriptor> ranges =
+                last.routes(Span.ALL).stream().map(ClusterMap.Route::range).toList();
+        Set<Long> holders = ranges.stream()
+                .flatMap(range -> Wire.replicas(range.getMembers()).stream())
+                .map(Ids::nodeOf)
+                .collect(Collectors.toSet());
+        ClusterQuorum quorum = new ClusterQuorum(all.stream()
+                .filter(machine -> holders.contains(ids.get(machine)))
+                .collect(Collectors.toMap(ids::get, Machine::zone)));
+        List<Long> dead = new ArrayList<>();
+        for (Machine machine : all) {
+            dead.add(ids.get(machine));
+            if (!ranges.stream().allMatch(range -> keepsItsMajority(range, dead))
+                    || !quorum.isMetBy(node -> !dead.contains(node))
+                    || world.chance(0.2)) {
+                dead.removeLast();
+                machine.start();
+            }
+        }
+        world.trace(() -> "these stay dead: " + dead);
+        boolean unaided = upgraded
+                && gapNanos == 0
+                && holders.stream().noneMatch(one -> quorum.isMetBy(node -> node == one || dead.contains(node)));
+        awaitService(unaided);
+        all.stream().filter(machine -> dead.contains(ids.get(machine))).forEach(Machine::start);
+    }
+
+    /** A range that is changing its members has none to spare. */
+    private static boolean keepsItsMajority(RangeDescriptor range, List<Long> dead) {
+        long lost = Wire.replicas(range.getMembers()).stream()
+                .filter(replica -> dead.contains(Ids.nodeOf(replica)))
+                .count();
+        return lost <= (RestCheck.isSteady(range) ? 1 : 0);
+    }
+
+    private void awaitService(boolean unaided) {
+        long deadline = world.now() + 30 * SECONDS;
+        world.runFor(12 * SECONDS);
+        if (unaided) {
+            world.count("check.outage-heals");
+        } else if (cluster.running().stream()
+                .anyMatch(machine -> !machine.host().confirmed())) {
+            world.count("check.outage-vouched");
+            Vouches.giveToAll(cluster);
+        }
+        cluster.await("every range to be led", (deadline - world.now()) / SECONDS, () -> {
+            Set<Long> led = cluster.running().stream()
+                    .flatMap(machine -> machine.ranges().stream())
+                    .filter(local -> local.leading())
+                    .map(local -> local.hint().getRange().getId())
+                    .collect(Collectors.toSet());
+            return cluster.ranges(Span.ALL).stream().allMatch(range -> led.contains(range.getId()));
+        });
+    }
+}
