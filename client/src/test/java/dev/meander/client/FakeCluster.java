@@ -10,7 +10,6 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
@@ -40,9 +39,6 @@ final class FakeCluster implements Network {
 
     /** The time that the client's clock has missed in pauses of its machine. */
     long missedNanos;
-
-    /** The servers' causal clock, or 0 if they keep none. */
-    long causalNanos;
 
     /** Runs before any server takes a request. */
     Runnable beforeRequest = () -> {};
@@ -210,11 +206,6 @@ final class FakeCluster implements Network {
         @Override
         public boolean writable() {
             return true;
-        }
-
-        @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
         }
 
         @Override

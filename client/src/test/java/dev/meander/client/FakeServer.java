@@ -82,17 +82,19 @@ final class FakeServer {
         Message.Builder reply = scripted != null && scripted.kind == request.getBodyCase()
                 ? scripts.remove().script.apply(request, () -> serve(request))
                 : serve(request);
+        long causalNanos = cluster.loop.nanos() + cluster.missedNanos;
         if (reply != null && reply.hasQueryReply()) {
-            reply.getQueryReplyBuilder().setReadAtNanos(cluster.causalNanos);
+            reply.getQueryReplyBuilder()
+                    .setReadAtNanos(causalNanos)
+                    .setNotesFromNanos(Math.max(
+                            0, causalNanos - 1000 * reply.getQueryReply().getWindowMicros()));
         }
         return reply == null
                 ? null
                 : reply.setCall(request.getCall())
                         .setCluster(1)
                         .setClock(cluster.clockMicros())
-                        .setClockId(id + 1)
-                        .setCausalNanos(cluster.causalNanos)
-                        .setNanos(cluster.loop.nanos() + cluster.missedNanos)
+                        .setCausalNanos(causalNanos)
                         .build();
     }
 

@@ -10,7 +10,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WriteReply;
@@ -161,11 +160,6 @@ final class LogicBenchmark implements Network {
             @Override
             public boolean writable() {
                 return true;
-            }
-
-            @Override
-            public RemoteClock remoteClock() {
-                return new RemoteClock();
             }
 
             @Override

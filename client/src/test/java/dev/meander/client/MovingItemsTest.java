@@ -139,17 +139,6 @@ class MovingItemsTest {
     }
 
     @Test
-    void soDoesOneThatOnlyTheCausalClockShowsToHaveSlept() {
-        cluster.causalNanos = 1;
-        slipWhileReading(() -> {
-            deleteAndForget();
-            cluster.causalNanos += cluster.retentionMs * MS;
-        });
-
-        assertThat(cluster.failure(client.search(BOTH))).hasMessageContaining("lost track of bikes/b");
-    }
-
-    @Test
     void aReplyWhoseWindowIsTooShortIsAskedForAgain() {
         move(LATE);
         cluster.server(2).delayNanos = 80 * MS;

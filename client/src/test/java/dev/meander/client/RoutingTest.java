@@ -11,7 +11,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
-import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,35 +38,14 @@ class RoutingTest {
         for (Search search : List.of(HERE, HERE.nearest(3))) {
             Explain explain = cluster.loop.await(client.search(search)).explain();
 
-            assertThat(explain.servers()).containsExactly("n3");
+            assertThat(explain.servers()).startsWith("n3");
             assertThat(explain.requests()).isEqualTo(1);
             assertThat(explain.ranges()).containsExactly(left, right);
         }
+        assertThat(cluster.received(QUERY))
+                .hasSize(2)
+                .isEqualTo(cluster.server(3).received(QUERY));
         assertThat(cluster.received(MAP)).hasSize(mapRequests);
-    }
-
-    @Test
-    void aQueryEndsThoughTheMapDropsEveryServerThatCouldTimeIt() {
-        Span right = new Span(CENTRE, Key.FIRST_HOME);
-        cluster.place(new Span(Key.FIRST, CENTRE), 1, 2, 3);
-        cluster.place(right, 4);
-        AsyncClient client = cluster.client();
-        cluster.loop.await(client.search(HERE));
-        cluster.loop.runFor(1000 * MS);
-
-        cluster.place(right, 5);
-        cluster.server(5).delayNanos = 300 * MS;
-        for (int id = 1; id <= 4; id++) {
-            cluster.published.learn(Server.newBuilder()
-                    .setId(id)
-                    .setName("n" + id)
-                    .setAddress("n:" + id)
-                    .setState(Server.State.GONE)
-                    .setRevision(1)
-                    .build());
-        }
-
-        assertThat(cluster.loop.await(client.search(HERE)).explain().servers()).contains("n5");
     }
 
     @Test
@@ -82,7 +60,7 @@ class RoutingTest {
 
         Explain explain = cluster.loop.await(cluster.client().search(HERE)).explain();
 
-        assertThat(explain.servers()).hasSize(1).isSubsetOf("n1", "n2", "n3");
+        assertThat(explain.servers()).as("a replica and its witness").hasSize(2).isSubsetOf("n1", "n2", "n3");
     }
 
     @Test
@@ -216,9 +194,10 @@ class RoutingTest {
 
     @Test
     void aReplyThatIsStillComingIsNoSilence() {
-        AsyncClient client = cluster.client();
-        load(client, 3000);
         for (boolean coming : new boolean[] {true, false}) {
+            List.of(1, 2, 3).forEach(id -> cluster.server(id).replyDelayNanos = 0);
+            AsyncClient client = cluster.client();
+            load(client, 3000);
             cluster.quietNanos = coming ? 0 : Long.MAX_VALUE;
             List.of(1, 2, 3).forEach(id -> cluster.server(id).replyDelayNanos = 40 * MS);
 

@@ -8,7 +8,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.net.FrameReader.BadFrameException;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Protocol;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Greeting;
@@ -55,7 +54,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final @Nullable Listener listener;
     private final boolean forReads;
     private final boolean accepted;
-    private final RemoteClock remoteClock = new RemoteClock();
     private final FrameReader reader = new FrameReader();
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
     private final Consumer<Message> replies = this::send;
@@ -135,11 +133,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public boolean writable() {
         return state == State.OPEN && requireNonNull(channel).isWritable();
-    }
-
-    @Override
-    public RemoteClock remoteClock() {
-        return remoteClock;
     }
 
     @Override

@@ -3,7 +3,7 @@ package dev.meander.protocol;
 /**
  * What leases and the windows of notes assume of monotonic clocks. A clock never gains more than {@link #DRIFT} on
  * another, but it may lose any amount, since it can stand still while its machine is paused. So one clock can prove
- * that a time has passed, and it takes the clocks of two machines to show that it has not.
+ * that a time has passed, and it takes a {@link CausalClock} to show that it has not.
  */
 public final class Clocks {
     /** The greatest ratio between the rates of two running clocks. */

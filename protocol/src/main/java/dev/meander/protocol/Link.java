@@ -38,9 +38,6 @@ public interface Link {
         return "unknown";
     }
 
-    /** The other end's clock, as the requests on this link have shown it. */
-    RemoteClock remoteClock();
-
     /** Lets an accepted link hold as much unsent as a dialled one, because this end makes requests on it too. */
     default void widen() {}
 

@@ -16,7 +16,7 @@ public interface Loop extends Executor {
     /** Monotonic and never negative. It runs while the process is paused, but may stop while the whole machine is. */
     long nanos();
 
-    /** Equal for all loops whose clocks would stop together, and never 0. */
+    /** Equal for all loops on one machine, and never 0. */
     default int machine() {
         return 1;
     }

@@ -130,11 +130,6 @@ class OldFieldsTest {
         }
 
         @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
-        }
-
-        @Override
         public void close() {}
     }
 }

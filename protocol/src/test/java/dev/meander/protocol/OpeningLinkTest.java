@@ -49,11 +49,6 @@ class OpeningLinkTest implements Loop, Network, Link {
     }
 
     @Override
-    public RemoteClock remoteClock() {
-        return new RemoteClock();
-    }
-
-    @Override
     public void close() {}
 
     @Override

@@ -241,7 +241,7 @@ public final class Node {
             Caller reply = reception.admit(link, message);
             if (reply != null && message.hasScan()) {
                 loop.execute(() -> scans.handle(
-                        message.getScan(), reply.arrival(), page -> thread.execute(() -> reply.accept(page))));
+                        message.getScan(), reply.arrivedNanos(), page -> thread.execute(() -> reply.accept(page))));
             } else if (reply != null) {
                 service.handle(message, reply);
             }
@@ -268,7 +268,7 @@ public final class Node {
 
     private void dispatch(Message message, Caller reply) {
         switch (message.getBodyCase()) {
-            case SCAN -> scans.handle(message.getScan(), reply.arrival(), reply);
+            case SCAN -> scans.handle(message.getScan(), reply.arrivedNanos(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
@@ -278,7 +278,6 @@ public final class Node {
             case DROP, DROP_STEP -> drops.handle(message, reply);
             case PEER -> {
                 services.clock().observe(message.getClock());
-                reception.heardPeerOn(message.getMachine());
                 replicas.receive(message.getPeer());
             }
             case SNAPSHOT -> replicas.receive(message.getSnapshot(), reply);

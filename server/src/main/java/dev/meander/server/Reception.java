@@ -5,7 +5,6 @@ import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
 final class Reception {
-    /** The cluster version from which a recovery stops if a server refuses it. */
-    private static final int HEEDS_REFUSALS = 2;
-
     private final Services services;
     private final CallMonitor monitor;
     private final int clockId;
@@ -26,9 +22,6 @@ final class Reception {
     private volatile long cluster;
     private volatile boolean closed;
     private volatile @Nullable String whyNoReads;
-
-    /** This machine, once a peer on another has been heard; until then 0, as a pause would stop the whole cluster. */
-    private volatile int sharedMachine;
 
     Reception(Services services, CallMonitor monitor) {
         this.monitor = monitor;
@@ -44,7 +37,7 @@ final class Reception {
             return null;
         }
         long own = cluster;
-        Arrival arrival = Arrival.of(link, request, services.loop().nanos(), sharedMachine, clockId);
+        long arrivedNanos = services.loop().nanos();
         long readBytes = LargeReads.bytesOf(request);
         boolean fits = largeReads.enter(readBytes);
         Caller caller = new Caller(
@@ -54,10 +47,11 @@ final class Reception {
                 services.version().current(),
                 services.clock(),
                 services.calls().causalClock(),
-                arrival,
+                arrivedNanos,
+                link.version() < Protocol.SINCE_0_5 && request.getMachine() != 0 ? clockId : 0,
                 reply -> {
                     largeReads.leave(readBytes);
-                    monitor.answered(link, request, reply, arrival.nanos());
+                    monitor.answered(link, request, reply, arrivedNanos);
                 });
         Message.Builder refusal = refusal(link, request, own);
         if (refusal == null && !fits) {
@@ -84,7 +78,7 @@ final class Reception {
         if (Impostors.isFromOne(services, link, request)) {
             return Wire.failed(Failure.Code.UNAVAILABLE, "this server knows the sender at another address");
         }
-        if (request.hasRecovery() && link.version() < leastForRecovery(request, own)) {
+        if (request.hasRecovery() && link.version() < services.version().current()) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
         if (link.version() < Protocol.SINCE_0_5
@@ -98,16 +92,6 @@ final class Reception {
         }
         String excess = RequestLimits.excess(request);
         return excess == null ? null : Wire.failed(Failure.Code.TOO_LARGE, excess);
-    }
-
-    /**
-     * An empty server cannot know its cluster's version. A coordinator with only version 1 takes the servers that refuse it
-     * for dead, and would have the empty ones give them up.
-     */
-    private int leastForRecovery(Message request, long own) {
-        return own == 0 && request.getRecovery().hasFence()
-                ? Math.max(HEEDS_REFUSALS, services.version().current())
-                : services.version().current();
     }
 
     private static Link.Access accessFor(Message message) {
@@ -128,12 +112,6 @@ final class Reception {
     /** Null if reads are welcome. Otherwise they would find no lease, and this says why. */
     void setWhyNoReads(@Nullable String reason) {
         whyNoReads = reason;
-    }
-
-    void heardPeerOn(int machine) {
-        if (sharedMachine == 0 && machine != services.loop().machine()) {
-            sharedMachine = services.loop().machine();
-        }
     }
 
     /** From now on requests get no reply. False if it was closed already. */

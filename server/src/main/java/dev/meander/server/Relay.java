@@ -103,8 +103,7 @@ final class Relay {
     }
 
     /**
-     * The far server takes every other field for this one's word, the cluster version above all. A read thus comes
-     * without a clock, and is answered under a lease that was asked for after it came. Null if it may not pass.
+     * The far server takes every other field for this one's word, the cluster version above all. Null if it may not pass.
      */
     private static Message.@Nullable Builder bodyOf(Message request, Link.Access sender) {
         Message.Builder own = Message.newBuilder();
@@ -115,8 +114,8 @@ final class Relay {
             case STEP -> own.setStep(request.getStep()).setCausalNanos(request.getCausalNanos());
             case DROP_STEP -> own.setDropStep(request.getDropStep()).setCausalNanos(request.getCausalNanos());
             case PING -> own.setPing(request.getPing());
-            case QUERY -> own.setQuery(request.getQuery());
-            case FETCH -> own.setFetch(request.getFetch());
+            case QUERY -> own.setQuery(request.getQuery()).setNewLease(request.getNewLease());
+            case FETCH -> own.setFetch(request.getFetch()).setNewLease(request.getNewLease());
             case SCAN -> own.setScan(request.getScan());
             // Only the far server checks which of these a sender may make.
             case CONTROL -> sender == Link.Access.PEER ? own.setControl(request.getControl()) : null;

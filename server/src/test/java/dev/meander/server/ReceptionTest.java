@@ -7,7 +7,6 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Versions;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.ClusterVersion;
@@ -33,16 +32,14 @@ class ReceptionTest implements Loop, Network {
                     new Settings(Map.of()),
                     new VersionClock(this),
                     new Counters(),
-                    new ClusterVersion(new Versions(1, 2), false, 0)),
+                    new ClusterVersion(new Versions(2, 3), true, 3)),
             CallMonitor.NONE);
 
     @Test
-    void aCoordinatorThatTakesRefusalsForSilenceMayLookButNotFence() {
-        RecoveryRequest.Builder fence = RecoveryRequest.newBuilder().setFence(RecoveryRequest.Fence.newBuilder());
-        assertThat(admits(1, RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder())))
-                .isTrue();
-        assertThat(admits(1, fence)).isFalse();
-        assertThat(admits(2, fence)).isTrue();
+    void aCoordinatorThatLacksTheClusterVersionIsRefused() {
+        RecoveryRequest.Builder survey = RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder());
+        assertThat(admits(2, survey)).isFalse();
+        assertThat(admits(3, survey)).isTrue();
     }
 
     private boolean admits(int version, RecoveryRequest.Builder request) {
@@ -93,11 +90,6 @@ class ReceptionTest implements Loop, Network {
         @Override
         public Access access() {
             return Access.ADMIN;
-        }
-
-        @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
         }
 
         @Override

@@ -9,8 +9,6 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Protocol;
-import dev.meander.protocol.RemoteClock;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
@@ -133,14 +131,7 @@ class RelayTest implements Loop, Network {
                 new Counters(),
                 new ClusterVersion(Protocol.SERVERS.versions, true, 1));
         Caller caller = new Caller(
-                client,
-                9,
-                CLUSTER,
-                1,
-                services.clock(),
-                services.calls().causalClock(),
-                new Arrival(0, 0, null, 0),
-                _ -> {});
+                client, 9, CLUSTER, 1, services.clock(), services.calls().causalClock(), 0, 0, _ -> {});
         new Relay(services, this).pass(request.setRelayTo(FAR).build(), caller);
         while (!tasks.isEmpty()) {
             tasks.remove().run();
@@ -198,11 +189,6 @@ class RelayTest implements Loop, Network {
         @Override
         public Access access() {
             return access;
-        }
-
-        @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
         }
 
         @Override

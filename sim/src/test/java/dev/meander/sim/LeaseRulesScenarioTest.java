@@ -52,7 +52,7 @@ class LeaseRulesScenarioTest {
         warmUp();
         List<Message> replies = new ArrayList<>();
         stage.cluster.network.tap((_, _, message) -> {
-            if (message.getQueryReply().getGoodForNanos() != 0) {
+            if (message.hasQueryReply()) {
                 replies.add(message);
             }
         });
@@ -171,6 +171,8 @@ class LeaseRulesScenarioTest {
                 List.of(stage.cluster.machines.get(0).computer, stage.cluster.machines.get(1).computer));
         waiting.stop(false);
         waiting.start();
+        stage.cluster.network.separate(
+                List.of(stage.client.computer), List.of(stage.cluster.machines.getFirst().computer));
         List<Long> testimonies = new ArrayList<>();
         stage.cluster.network.tap((from, _, message) -> {
             if (from == waiting.computer && message.hasPing()) {
@@ -224,20 +226,18 @@ class LeaseRulesScenarioTest {
         assertThat(reader.readNow(HERE).hits()).hasSize(1);
         stage.world.runFor(3 * SECONDS);
         assertThat(reader.readNow(Question.export(List.of())).hits()).hasSize(1);
-        int[] sleepersClock = {0};
         List<Boolean> leasedWhenAsked = new ArrayList<>();
         List<Message> pages = new ArrayList<>();
         stage.cluster.network.tap((from, to, message) -> {
-            if (from == sleeper.computer && message.getClockId() != 0) {
-                sleepersClock[0] = message.getClockId();
-            }
             if (to == sleeper.computer && message.hasScan()) {
                 leasedWhenAsked.add(ground(sleeper).mayAnswer(sleeper.loop().nanos()));
             } else if (from == sleeper.computer && message.hasScanReply()) {
                 pages.add(message);
             }
         });
-        stage.cluster.network.setCensor(message -> message.hasScanReply() && message.getClockId() != sleepersClock[0]
+        // The others are ahead of it by the pause.
+        CausalClock sleepers = sleeper.host().calls().causalClock();
+        stage.cluster.network.setCensor(message -> message.hasScanReply() && message.getCausalNanos() > sleepers.now()
                 ? message.toBuilder()
                         .setFailure(Wire.failure(Failure.Code.OVERLOADED, "refused by the scenario"))
                         .build()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Link;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.protocol.Wire;
 import dev.meander.server.cluster.ClusterService;
 import dev.meander.sim.world.DiskImage;
@@ -274,11 +273,6 @@ class MembershipScenarioTest extends Servers {
     }
 
     private record Caller(Link.Access access, List<Message> got) implements Link {
-        @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
-        }
-
         @Override
         public void send(Message message) {
             got.add(message);

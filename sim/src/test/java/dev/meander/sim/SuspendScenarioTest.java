@@ -92,21 +92,12 @@ class SuspendScenarioTest {
         assertCurrentAfterPause(stage, stage.cluster.addClient(options -> options), rejoins);
     }
 
-    /** Machines that are cloned from one memory image have one boot id, so the server sees no other machine. */
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-    void anAnswerIsCurrentAtAServerThatHasHeardNoOtherMachine(long seed, boolean rejoins) {
+    void anAnswerIsCurrentAfterAPauseOfTheMachineThatBothShare(long seed, boolean rejoins) {
         Stage stage = new Stage(seed, 3, Map.of());
-        Machine sleeper = stage.cluster.machines.getLast();
-        long node = sleeper.host().self().getId();
-        int machine = sleeper.loop().machine();
-        stage.cluster.network.setCensor(message -> message.getPeer().getTo() == node
-                ? message.toBuilder().setMachine(machine).build()
-                : message);
-        sleeper.stop(false);
-        sleeper.start();
-        stage.rest();
-        assertCurrentAfterPause(stage, stage.cluster.addClient(options -> options, sleeper), rejoins);
+        assertCurrentAfterPause(
+                stage, stage.cluster.addClient(options -> options, stage.cluster.machines.getLast()), rejoins);
     }
 
     /** The item leaves while the reader and the last server are paused, and that server wakes out of touch. */
@@ -332,6 +323,61 @@ class SuspendScenarioTest {
                     stage.world.runFor(2 * SECONDS);
                 });
 
+        assertWholeOrOutlasted(result);
+    }
+
+    /**
+     * The logs hang before the servers lose power, so the causal clocks resume from before the stream began. With {@code
+     * oneSleeps}, the third server keeps its power, but has been paused since the logs began to hang.
+     */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void aStreamThatSleptWhileItsServersRebootedIsWholeOrFails(long seed, boolean oneSleeps) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        List<Point> places = sortedPlaces(stage);
+        for (int i = 0; i < places.size(); i++) {
+            stage.put(bike(i), places.get(i));
+        }
+        stage.world.runFor(60 * SECONDS);
+        Machine leader = stage.leader(Key.FIRST);
+        Machine sleeper = stage.cluster.machines.stream()
+                .filter(machine -> oneSleeps && machine != leader)
+                .findFirst()
+                .orElse(null);
+        Runnable wake = () -> {};
+        if (sleeper != null) {
+            wake = suspend(sleeper.computer);
+            // Batches that waited in its links would tell it the time.
+            stage.cluster.network.setCensor(message ->
+                    message.getPeer().getTo() == sleeper.host().self().getId()
+                            ? message.toBuilder().clearCausalNanos().build()
+                            : message);
+        }
+        Runnable mend = hangDisks(stage, 20 * SECONDS);
+        SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
+        reader.onFailure(_ -> {});
+        Question town = Question.search(stage.town.whole());
+        assertThat(reader.readNow(town).hits()).hasSize(60);
+        List<Result> results = new ArrayList<>();
+        reader.read(town.as(Kind.STREAM), new Pace(100 * MILLIS, 0), results::add);
+        stage.world.runFor(150 * MILLIS);
+
+        Runnable resume = suspend(reader.computer);
+        mend.run();
+        restartAllBut(stage, sleeper, true);
+        stage.cluster.network.setCensor(message -> message);
+        wake.run();
+        stage.world.runFor(5 * SECONDS);
+        IntStream.range(1, places.size()).forEach(i -> stage.put(bike(i), places.getFirst()));
+        stage.world.runFor(10 * SECONDS);
+        assertThat(results).isEmpty();
+        resume.run();
+        stage.cluster.await("the stream's end", 30, () -> !results.isEmpty());
+
+        assertWholeOrOutlasted(results.getFirst());
+    }
+
+    private static void assertWholeOrOutlasted(Result result) {
         if (result.error() == null) {
             assertThat(result.hits()).hasSize(60);
         } else {
@@ -391,7 +437,7 @@ class SuspendScenarioTest {
         assertThat(answer.join().explain().servers()).hasSize(2).hasSameSizeAs(contacted);
     }
 
-    /** The client has lately heard other servers, whose clocks could time its search. */
+    /** The client has lately heard other servers. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aSearchOfManyPagesPingsOnlyTheReplicasOfItsGround(long seed) {
@@ -665,16 +711,15 @@ class SuspendScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void onlyTheFirstQueryOfALinkWaitsForALease(long seed) {
+    void noQueryWaitsForALease(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.put(bike(0), stage.town.place());
         Question town = Question.search(stage.town.whole());
         SimClient reader = stage.cluster.addClient(options -> options);
-        assertThat(reader.readNow(town).hits()).hasSize(1);
+        stage.world.runFor(2 * SECONDS);
         long waited = stage.cluster.total("queries_waited");
-        assertThat(waited).isPositive();
 
-        for (long gap : List.of(2 * SECONDS, MILLIS, 100 * MILLIS, 3 * SECONDS, 20 * SECONDS, 200 * SECONDS)) {
+        for (long gap : List.of(2 * SECONDS, MILLIS, 100 * MILLIS, 3 * SECONDS, 20 * SECONDS, 400 * SECONDS)) {
             stage.world.runFor(gap);
             assertThat(reader.readNow(town).hits()).hasSize(1);
         }
@@ -684,7 +729,7 @@ class SuspendScenarioTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void aGatewayReadsFromTheReplicasOnOtherMachines(long seed) {
+    void norDoesThatOfAGatewayOnAServersMachine(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.put(bike(0), stage.town.place());
         SimClient gateway = stage.cluster.addClient(options -> options, stage.cluster.machines.getFirst());

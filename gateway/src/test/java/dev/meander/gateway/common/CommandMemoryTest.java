@@ -12,7 +12,6 @@ import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -204,11 +203,6 @@ class CommandMemoryTest implements Loop, Network {
             @Override
             public Access access() {
                 return Access.PEER;
-            }
-
-            @Override
-            public RemoteClock remoteClock() {
-                return new RemoteClock();
             }
 
             @Override

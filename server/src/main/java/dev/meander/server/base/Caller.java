@@ -8,7 +8,14 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.function.Consumer;
 
-/** Whoever waits for the reply to one request. {@code onSent} is given that reply. */
+/**
+ * Whoever waits for the reply to one request.
+ *
+ * @param arrivedNanos this server's monotonic clock when the request came
+ * @param clockId names that clock to a client from before {@link dev.meander.protocol.Protocol#SINCE_0_5}, which times
+ *     its searches by it; 0 for any other caller
+ * @param onSent is given the reply
+ */
 public record Caller(
         Link link,
         long call,
@@ -16,7 +23,8 @@ public record Caller(
         int version,
         VersionClock clock,
         CausalClock causalClock,
-        Arrival arrival,
+        long arrivedNanos,
+        int clockId,
         Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
     @SuppressWarnings("ReferenceEquality") // the very same connection
@@ -30,7 +38,7 @@ public record Caller(
             accept(Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT).setRelayTo(reply.getRelayTo()));
             return;
         }
-        arrival.stamp(reply);
+        reply.setClockId(clockId).setNanos(clockId == 0 ? 0 : Math.max(arrivedNanos, reply.getNanos()));
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
         Message message = reply.setCall(call)

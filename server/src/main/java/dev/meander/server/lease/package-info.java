@@ -30,11 +30,10 @@
  *   <li>A vote says how long ago the voter last backed a lease: by leading, echoing, hearing a heartbeat, taking a lease,
  *       or being created or restarted. A new leader counts every reader as holding a grant from the latest such moment
  *       among itself and its voters.
- *   <li>A request is answered from a lease only if that is good by this server's clock, and also either was asked for
- *       after the request arrived or is good by the clock of a caller on another machine ({@link
- *       dev.meander.server.base.Arrival}). A lease from before the arrival must also be good by the {@link
- *       dev.meander.protocol.CausalClock} of half of the voters, this one included, which the caller asks. One
- *       counts only if neither it nor a peer of it has started since ({@link dev.meander.server.base.WitnessTokens}).
+ *   <li>A request is answered from a lease only if that is good by this server's clock. A lease that was asked for before
+ *       the request arrived must also be good by the {@link dev.meander.protocol.CausalClock} of half of the voters, this
+ *       one included, which the caller asks. One counts only if neither it nor a peer of it has started since ({@link
+ *       dev.meander.server.base.WitnessTokens}).
  *   <li>No entry is complete for a grant's having run out until a quorum has heard the leader since. Nor is a joint
  *       configuration left until it is complete.
  * </ol>

@@ -3,7 +3,6 @@ package dev.meander.server.query;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Ids;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.ground.GroundState;
@@ -26,7 +25,8 @@ final class HeldRanges implements AutoCloseable {
 
     private final SharedLock layout;
     private final CausalClock clock;
-    private Arrival arrival;
+    private final long arrivedNanos;
+    private final boolean newLease;
     private final long nowNanos;
     private final int rounds;
     private final List<Replica> held = new ArrayList<>(4);
@@ -44,13 +44,14 @@ final class HeldRanges implements AutoCloseable {
     /** By the causal clock: when it began, or when one of its leases ended, if that is earlier. */
     private long readAtNanos;
 
-    /** {@code nowNanos} must be after the arrival. */
-    HeldRanges(SharedLock layout, CausalClock clock, Arrival arrival, long nowNanos, int rounds) {
+    /** With {@code newLease}, it takes only leases that were asked for after the request arrived. */
+    HeldRanges(SharedLock layout, CausalClock clock, long arrivedNanos, boolean newLease, long nowNanos, int rounds) {
         this.rounds = rounds;
         this.layout = layout;
         this.clock = clock;
         this.readAtNanos = clock.now();
-        this.arrival = arrival;
+        this.arrivedNanos = arrivedNanos;
+        this.newLease = newLease;
         this.nowNanos = nowNanos;
         layout.lockRead();
     }
@@ -67,13 +68,11 @@ final class HeldRanges implements AutoCloseable {
         if (held.contains(replica)) {
             return state;
         }
-        long endNanos = replica.leaseEndNanos();
-        long causalEnd = causalEnd(endNanos, replica);
-        if (clock.now() >= causalEnd) {
-            // The peers' clocks show that this server's has stood still.
-            arrival = arrival.needingNewLease();
-        }
-        if (!arrival.isCoveredBy(endNanos, replica.leaseNanos())) {
+        long askedNanos = replica.leaseAskedNanos();
+        long causalEnd = causalEnd(askedNanos, replica);
+        boolean old = askedNanos <= arrivedNanos;
+        // Past its causal end, the peers' clocks show that this server's has stood still.
+        if (old && (newLease || clock.now() >= causalEnd)) {
             metOldLease = true;
             awaited.add(replica);
             return null;
@@ -82,9 +81,9 @@ final class HeldRanges implements AutoCloseable {
         state.rowLock().lockRead();
         held.add(replica);
         readAtNanos = Math.min(readAtNanos, causalEnd);
-        if (endNanos - replica.leaseNanos() <= arrival.nanos()) {
+        if (old) {
             claim.setEndNanos(Math.min(claim.getEndNanos(), causalEnd));
-            claimAskedNanos = Math.min(claimAskedNanos, endNanos - replica.leaseNanos());
+            claimAskedNanos = Math.min(claimAskedNanos, askedNanos);
             if (!claim.getGroupsList().contains(replica.descriptor().getMembers())) {
                 claim.addGroups(replica.descriptor().getMembers());
             }
@@ -92,8 +91,8 @@ final class HeldRanges implements AutoCloseable {
         return state;
     }
 
-    private long causalEnd(long endNanos, Replica replica) {
-        return clock.leastAt(endNanos - replica.leaseNanos()) + replica.leaseNanos();
+    private long causalEnd(long askedNanos, Replica replica) {
+        return clock.leastAt(askedNanos) + replica.leaseNanos();
     }
 
     /** Tells the caller what it must have confirmed, and when the rows were read. */
@@ -126,17 +125,8 @@ final class HeldRanges implements AutoCloseable {
         return rounds;
     }
 
-    boolean hasCallerClock() {
-        return arrival.callerClock() != null;
-    }
-
     List<Replica> held() {
         return held;
-    }
-
-    /** What the leases of {@link #awaited} must cover. */
-    Arrival arrival() {
-        return arrival;
     }
 
     /** Those that need a newer lease. */
@@ -155,7 +145,7 @@ final class HeldRanges implements AutoCloseable {
 
     /** Whether it met a lease that is too old, and should wait for a newer one rather than answer for the rest. */
     boolean metOldLease() {
-        return metOldLease && (held.isEmpty() || nowNanos - arrival.nanos() < RENEWAL_NANOS);
+        return metOldLease && (held.isEmpty() || nowNanos - arrivedNanos < RENEWAL_NANOS);
     }
 
     /** Whether what it holds counts as one instant. {@code laterNanos} must be after the last {@link #hold}. */
@@ -164,21 +154,11 @@ final class HeldRanges implements AutoCloseable {
             Replica replica = held.get(i);
             // A departure that another range has applied brings a causal clock from after its arrival was complete.
             if (!replica.mayAnswer(laterNanos)
-                    || clock.mostAt(laterNanos) >= causalEnd(replica.leaseEndNanos(), replica)) {
+                    || clock.mostAt(laterNanos) >= causalEnd(replica.leaseAskedNanos(), replica)) {
                 return false;
             }
         }
         return true;
-    }
-
-    /** See {@code QueryReply.good_for_nanos}. */
-    long goodForNanos() {
-        long least = held.size() > 1 ? Long.MAX_VALUE : 0;
-        for (int i = 0; held.size() > 1 && i < held.size(); i++) {
-            Replica replica = held.get(i);
-            least = Math.min(least, arrival.marginNanos(replica.leaseEndNanos(), replica.leaseNanos()));
-        }
-        return least;
     }
 
     @Override

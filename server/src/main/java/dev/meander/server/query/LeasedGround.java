@@ -36,9 +36,6 @@ final class LeasedGround implements Ground {
     private final Replicas replicas;
     private final HeldRanges ranges;
 
-    /** Several ranges are read at one instant only if the caller's clock can confirm that all their leases were good then. */
-    private final boolean oneRange;
-
     private final boolean anywhere;
     private final List<Span> asked;
 
@@ -60,7 +57,6 @@ final class LeasedGround implements Ground {
         this.replicas = replicas;
         this.ranges = ranges;
         this.layers = request.getLayersList();
-        this.oneRange = request.getOneRange() || !ranges.hasCallerClock();
         this.anywhere = request.getSpansCount() == 0;
         if (anywhere) {
             asked = EVERYWHERE;
@@ -163,16 +159,12 @@ final class LeasedGround implements Ground {
                     break;
                 }
                 if (ranges.isLeased(replica)) {
-                    boolean allowed = !oneRange
-                            || ranges.held().isEmpty()
-                            || ranges.held().contains(replica);
-                    GroundState state = allowed ? ranges.hold(replica) : null;
+                    GroundState state = ranges.hold(replica);
                     if (state != null) {
                         pieces += state.resident() ? 0 : 1;
                         Part part = state.partAt(Key.max(from, replica.span().start()));
                         return new Part(part.span().intersect(span), part.index());
                     }
-                    metFurtherRange |= !allowed;
                 } else if (unleased == null) {
                     unleased = replica;
                 }

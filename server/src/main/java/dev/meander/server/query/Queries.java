@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Span;
 import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.Loop;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Countdown;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.WitnessTokens;
@@ -92,8 +91,8 @@ public final class Queries {
                     }
 
                     @Override
-                    public void renew(List<Replica> ranges, Arrival arrival) {
-                        services.loop().execute(() -> prepare(ranges, arrival, wake));
+                    public void renew(List<Replica> ranges, long afterNanos) {
+                        services.loop().execute(() -> prepare(ranges, afterNanos, wake));
                     }
 
                     @Override
@@ -141,10 +140,10 @@ public final class Queries {
         outages = reasons;
     }
 
-    private void prepare(List<Replica> ranges, Arrival arrival, Runnable wake) {
+    private void prepare(List<Replica> ranges, long afterNanos, Runnable wake) {
         boolean ready = true;
         for (Replica replica : ranges) {
-            ready &= replica.covers(arrival, this::wakeAll);
+            ready &= replica.ensureLeaseAfter(afterNanos, this::wakeAll);
         }
         if (ready) {
             wake.run();

@@ -17,7 +17,6 @@ import dev.meander.protocol.Areas;
 import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.GroundState;
@@ -76,8 +75,8 @@ public final class QueryService {
         @Nullable
         String whyUnleased(@Nullable Replica replica);
 
-        /** Has newer leases asked for, and the queue unparked. */
-        void renew(List<Replica> ranges, Arrival arrival);
+        /** Has leases asked for that are newer than this moment, and the queue unparked. */
+        void renew(List<Replica> ranges, long afterNanos);
 
         /** Has the keys read from the disk, and the read resumed. */
         void fetch(List<HeldRanges.Wanted> wanted, Read read);
@@ -117,8 +116,8 @@ public final class QueryService {
     public void handle(Message request, Caller reply) {
         guard(reply, () -> {
             switch (request.getBodyCase()) {
-                case QUERY -> query(request.getQuery(), reply);
-                case FETCH -> fetch(request.getFetch(), reply);
+                case QUERY -> query(request.getQuery(), request.getNewLease(), reply);
+                case FETCH -> fetch(request.getFetch(), request.getNewLease(), reply);
                 case CANCEL -> queue.cancel(reply.link(), request.getCancel());
                 case PING -> reply.accept(Message.newBuilder().setPing(help.testimony()));
                 default ->
@@ -137,14 +136,14 @@ public final class QueryService {
         }
     }
 
-    private void query(QueryRequest request, Caller reply) {
+    private void query(QueryRequest request, boolean newLease, Caller reply) {
         if (Areas.isQuickToRead(request)) {
-            submit(request, areaOf(request), reply);
+            submit(request, areaOf(request), newLease, reply);
         } else {
             polygons.submit(
                     reply.link(),
                     () -> areaOf(request),
-                    area -> guard(reply, () -> submit(request, area.get(), reply)),
+                    area -> guard(reply, () -> submit(request, area.get(), newLease, reply)),
                     () -> reply.accept(queue.refusal("this one waited too long behind other large polygons")));
         }
     }
@@ -158,9 +157,11 @@ public final class QueryService {
         return area;
     }
 
-    private void submit(QueryRequest request, Area area, Caller reply) {
+    private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
         Read read = new Holding(
-                reply.arrival(), (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
+                reply.arrivedNanos(),
+                newLease,
+                (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
         } else {
@@ -171,7 +172,7 @@ public final class QueryService {
         }
     }
 
-    private void fetch(FetchRequest request, Caller reply) {
+    private void fetch(FetchRequest request, boolean newLease, Caller reply) {
         if (!request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
             throw new IllegalArgumentException("malformed layer or id");
         }
@@ -180,7 +181,7 @@ public final class QueryService {
                 : new Key(request.getPlaces(0).getCell(), 0);
         queue.submit(
                 rangeFrom(start),
-                new Holding(reply.arrival(), (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
+                new Holding(reply.arrivedNanos(), newLease, (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
                 reply);
     }
 
@@ -200,26 +201,28 @@ public final class QueryService {
     }
 
     private final class Holding implements Read {
-        private final Arrival arrival;
+        private final long arrivedNanos;
+        private final boolean newLease;
         private final GroundRead read;
         private int rounds;
         private boolean awaitsDisk;
 
-        Holding(Arrival arrival, GroundRead read) {
-            this.arrival = arrival;
+        Holding(long arrivedNanos, boolean newLease, GroundRead read) {
+            this.arrivedNanos = arrivedNanos;
+            this.newLease = newLease;
             this.read = read;
         }
 
         @Override
         public Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait) {
-            try (HeldRanges ranges =
-                    new HeldRanges(services.layout(), services.calls().causalClock(), arrival, nowNanos, rounds)) {
+            try (HeldRanges ranges = new HeldRanges(
+                    services.layout(), services.calls().causalClock(), arrivedNanos, newLease, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
                 if (reply != null && !reply.hasFailure()) {
                     ranges.describe(reply, services.tokens());
                 }
                 if (!ranges.awaited().isEmpty()) {
-                    help.renew(ranges.awaited(), ranges.arrival());
+                    help.renew(ranges.awaited(), arrivedNanos);
                 }
                 awaitsDisk = reply == null && !ranges.wanted().isEmpty();
                 if (awaitsDisk) {
@@ -292,7 +295,6 @@ public final class QueryService {
         double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
         int shares = ranges.held().size();
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
-        reply.setGoodForNanos(ranges.goodForNanos());
         services.counters().count(QUERIES);
         return services.clusterTime()
                 .tell(Message.newBuilder())

@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.SCANS;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
@@ -41,7 +40,7 @@ public final class ScanService {
     }
 
     /** On the loop. */
-    public void handle(ScanRequest request, Arrival arrival, Consumer<Message.Builder> reply) {
+    public void handle(ScanRequest request, long arrivedNanos, Consumer<Message.Builder> reply) {
         try {
             Filter.of(request.getWhere());
         } catch (IllegalArgumentException e) {
@@ -67,14 +66,13 @@ public final class ScanService {
                     .schedule(
                             PATIENCE_NANOS,
                             () -> once.accept(Message.newBuilder().setFailure(late)));
-            // One round trip for each range is little to an export, and spares it the witnesses.
-            begin(request, arrival.needingNewLease(), true, late, once);
+            begin(request, arrivedNanos, true, late, once);
         }
     }
 
     private void begin(
             ScanRequest request,
-            Arrival arrival,
+            long arrivedNanos,
             boolean mayWait,
             Failure.Builder late,
             Consumer<Message.Builder> reply) {
@@ -88,9 +86,10 @@ public final class ScanService {
             return;
         }
         boolean first = request.getRange() != replica.id();
-        if (first && !arrival.isCoveredBy(replica.leaseEndNanos(), replica.leaseNanos())) {
+        // One round trip for each range is little to an export, and spares it the witnesses.
+        if (first && replica.leaseAskedNanos() <= arrivedNanos) {
             if (mayWait) {
-                awaitLease(replica, arrival, () -> begin(request, arrival, false, late, reply));
+                awaitLease(replica, arrivedNanos, () -> begin(request, arrivedNanos, false, late, reply));
             } else {
                 refuse.run();
             }
@@ -115,9 +114,9 @@ public final class ScanService {
                         refuse);
     }
 
-    private void awaitLease(Replica replica, Arrival arrival, Runnable then) {
+    private void awaitLease(Replica replica, long arrivedNanos, Runnable then) {
         Consumer<Runnable> resume = once(services.loop()::execute);
-        var _ = replica.covers(arrival, () -> resume.accept(then));
+        var _ = replica.ensureLeaseAfter(arrivedNanos, () -> resume.accept(then));
         services.loop().schedule(RENEWAL_NANOS, () -> resume.accept(then));
     }
 

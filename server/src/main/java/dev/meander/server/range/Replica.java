@@ -10,7 +10,6 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
@@ -154,7 +153,7 @@ public final class Replica implements Member {
         return role.leadership();
     }
 
-    /** Whether it holds a lease, by this server's clock. To answer a request, that must also {@link #covers cover} it. */
+    /** Whether it holds a lease, by this server's clock. That clock may have stopped: see lease rule 6. */
     public boolean mayAnswer(long nowNanos) {
         return nowNanos < leaseEndNanos();
     }
@@ -172,17 +171,22 @@ public final class Replica implements Member {
                 : 0;
     }
 
-    /** Whether its lease is recent enough for this request. If not, it asks for a newer, and runs the task on getting it. */
-    public boolean covers(Arrival arrival, Runnable onRenewed) {
-        boolean covers = arrival.isCoveredBy(leaseEndNanos(), leaseNanos());
-        if (!covers) {
-            renewAfter(arrival.nanos(), onRenewed);
+    /** When its lease was asked for, by this server's clock. */
+    public long leaseAskedNanos() {
+        return leaseEndNanos() - leaseNanos();
+    }
+
+    /** Whether its lease was asked for after this moment. If not, it asks for a newer, and runs the task on getting it. */
+    public boolean ensureLeaseAfter(long nanos, Runnable onRenewed) {
+        boolean recent = leaseAskedNanos() > nanos;
+        if (!recent) {
+            renewAfter(nanos, onRenewed);
             Replica absorbing = host.neighbour(descriptor.getFrozenInto());
             if (absorbing != null) {
-                absorbing.renewAfter(arrival.nanos(), onRenewed);
+                absorbing.renewAfter(nanos, onRenewed);
             }
         }
-        return covers;
+        return recent;
     }
 
     /** Whether it has lost rows to a bad block, and waits for another replica's. See {@link Quarantine}. */

@@ -149,6 +149,10 @@ public final class RollbackDetector {
     private int ticksToBeat;
     private int ticksToTell;
     private Runnable withoutContinuity = () -> {};
+    private boolean lostClock;
+
+    /** The peers that were starting too when they testified. */
+    private final Set<Long> starting = new HashSet<>();
 
     /** {@code boot} is random for each start. {@code saved} has no cluster if the disk is new. */
     public RollbackDetector(Owner owner, Settings settings, NodeRecord saved, long boot, long nowNanos) {
@@ -179,10 +183,12 @@ public final class RollbackDetector {
     }
 
     /**
-     * Runs just before the disk is confirmed, if a voter is silent and no peer has run throughout. Nobody can then say for
-     * how long this server went on after its last sync.
+     * Runs just before the disk is confirmed, if nobody can say for how long this server went on after its last sync. That
+     * is so if a voter is silent and no peer has run throughout. With {@code lostClock}, as after a reboot of its machine,
+     * it is also so if it has no peer or a fellow voter is starting too, since the two may have been a majority.
      */
-    public void onConfirmedWithoutContinuity(Runnable action) {
+    public void onConfirmedWithoutContinuity(boolean lostClock, Runnable action) {
+        this.lostClock = lostClock;
         withoutContinuity = action;
     }
 
@@ -403,6 +409,9 @@ public final class RollbackDetector {
             if (verdict == Verdict.WAITING && Answers.reportedSyncs(self, batch.getTestimony()) > syncsAtBoot) {
                 provedOldBy(from);
             }
+            if (batch.getUnconfirmed()) {
+                starting.add(from);
+            }
             hearsay.told(from);
             if (!amongOldCopies) {
                 unheard.remove(from);
@@ -572,7 +581,8 @@ public final class RollbackDetector {
         boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
                 || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(current))))) {
-            if (!firstHand && !unheard.isEmpty()) {
+            boolean lostWithOthers = lostClock && (peers.all().isEmpty() || !Collections.disjoint(required, starting));
+            if ((!firstHand && !unheard.isEmpty()) || lostWithOthers) {
                 withoutContinuity.run();
             }
             verdict = Verdict.CONFIRMED;

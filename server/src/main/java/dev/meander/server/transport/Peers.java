@@ -3,6 +3,7 @@ package dev.meander.server.transport;
 import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Cadence;
 import dev.meander.server.base.Median;
 import dev.meander.server.base.Services;
@@ -309,7 +310,11 @@ public final class Peers {
                             address,
                             Message.newBuilder()
                                     .setClock(services.clock().now())
-                                    .setMachine(services.loop().machine())
+                                    // Without it, a server of 0.4.0 would slow the reads of clients beside it.
+                                    .setMachine(
+                                            services.version().current() < Protocol.SINCE_0_5
+                                                    ? services.loop().machine()
+                                                    : 0)
                                     .setPeer(batch));
         }
     }

@@ -27,15 +27,7 @@ class CallerTest {
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(
-                        link,
-                        7,
-                        1,
-                        1,
-                        clock,
-                        new CausalClock(fake(Loop.class, _ -> 0L)),
-                        new Arrival(0, 0, null, 0),
-                        monitored::add)
+        new Caller(link, 7, 1, 1, clock, new CausalClock(fake(Loop.class, _ -> 0L)), 0, 0, monitored::add)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.RemoteClock;
-import dev.meander.server.base.Arrival;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.VersionClock;
@@ -20,8 +18,7 @@ import org.junit.jupiter.api.Test;
 class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller =
-            new Caller(host, 1, 1, 1, clock, new CausalClock(host), new Arrival(0, 0, null, 0), _ -> {});
+    private final Caller caller = new Caller(host, 1, 1, 1, clock, new CausalClock(host), 0, 0, _ -> {});
     private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
@@ -159,10 +156,7 @@ class ReadQueueTest {
     @Test
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
-        queue.submit(
-                2,
-                read("other", 20),
-                new Caller(host, 2, 1, 1, clock, caller.causalClock(), caller.arrival(), _ -> {}));
+        queue.submit(2, read("other", 20), new Caller(host, 2, 1, 1, clock, caller.causalClock(), 0, 0, _ -> {}));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");
@@ -254,11 +248,6 @@ class ReadQueueTest {
         @Override
         public boolean writable() {
             return writable;
-        }
-
-        @Override
-        public RemoteClock remoteClock() {
-            return new RemoteClock();
         }
 
         @Override

@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
 import dev.meander.protocol.Link;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +20,6 @@ final class SimLink implements Link {
     private final World world;
     private final Handler handler;
     private final boolean accepted;
-    private final RemoteClock remoteClock = new RemoteClock();
     private final Deque<Packet> incoming = new ArrayDeque<>();
     private @Nullable SimLink peer;
     private long incomingBytes;
@@ -84,11 +82,6 @@ final class SimLink implements Link {
     @Override
     public boolean writable() {
         return !closed && (peer == null || peer.incomingBytes < network.bufferBytes);
-    }
-
-    @Override
-    public RemoteClock remoteClock() {
-        return remoteClock;
     }
 
     @Override

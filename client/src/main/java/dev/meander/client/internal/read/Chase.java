@@ -52,7 +52,7 @@ final class Chase extends Fetch {
     private @Nullable ItemName untraced;
 
     private double keptNanos = Double.MAX_VALUE;
-    private long causalElapsedNanos;
+    private long elapsedNanos;
 
     Chase(Scope scope, Trace trace, SearchSpec search, Results results, NoteWindow window) {
         super(scope, trace);
@@ -150,7 +150,7 @@ final class Chase extends Fetch {
 
     @Override
     void replyDone(Message reply) {
-        causalElapsedNanos = Math.max(causalElapsedNanos, window.causalElapsed(reply));
+        elapsedNanos = Math.max(elapsedNanos, window.elapsedNanos(reply));
         if (!caught.isEmpty() && !hasEnded()) {
             List<Chunk> chunks = caught;
             caught = new ArrayList<>();
@@ -160,22 +160,13 @@ final class Chase extends Fetch {
 
     @Override
     void finished() {
-        if (untraced == null) {
+        if (untraced == null || elapsedNanos < keptNanos) {
             onEnd.run();
-            return;
+        } else {
+            scope.fail(Errors.onLoop(
+                    ErrorCode.UNAVAILABLE,
+                    "the search ran for longer than servers remember moves (notes.retention-ms), and lost track of "
+                            + untraced));
         }
-        window.askElapsed(elapsedNanos -> {
-            if (scope.hasEnded()) {
-                return;
-            }
-            if (Math.max(elapsedNanos, causalElapsedNanos) < keptNanos) {
-                onEnd.run();
-            } else {
-                scope.fail(Errors.onLoop(
-                        ErrorCode.UNAVAILABLE,
-                        "the search ran for longer than servers remember moves (notes.retention-ms), and lost track of "
-                                + untraced));
-            }
-        });
     }
 }

@@ -161,7 +161,6 @@ abstract class GroundRead<W extends Routed> extends Operation {
         hedged |= hedge;
         trace.asked(peer, hedge);
         Ask ask = new Ask(peer, work, cluster.loop.nanos(), small);
-        cluster.keepAlive.reading(route, peer, ask.sentNanos);
         ask.reviewNanos = ask.sentNanos + allowedSilenceNanos(ask);
         asks.add(ask);
         if (!request.hasScan()) {
@@ -266,7 +265,9 @@ abstract class GroundRead<W extends Routed> extends Operation {
         }
         // The longer it has waited, the less a moment matters, and a queue of thousands must not be reviewed
         // constantly.
-        ask.reviewNanos = now + Math.min(MAX_REVIEW_NANOS, ask.overdue ? NEVER : Math.max(age / 2, allowed - silence));
+        long leastNanos = silence < allowed && age < 2 * allowed ? 0 : age / 2;
+        ask.reviewNanos =
+                now + Math.min(MAX_REVIEW_NANOS, ask.overdue ? NEVER : Math.max(leastNanos, allowed - silence));
     }
 
     /** Forgets these asks, and tells their servers to spare the work. */

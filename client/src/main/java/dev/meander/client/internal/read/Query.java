@@ -48,9 +48,6 @@ class Query extends GroundRead<Piece> {
     private boolean paging;
     private boolean asked;
 
-    /** Replies that came after their leases may have ended. One may be a pause; more are a slow link. */
-    private int lateReplies;
-
     /** A server that is told no spans would load again the ranges that it has already answered for. */
     private boolean metColdGround;
 
@@ -61,7 +58,7 @@ class Query extends GroundRead<Piece> {
         this.onEnd = onEnd;
         this.narrowedTo = results.area();
         this.ground = new OpenGround(narrowedTo);
-        this.window = new NoteWindow(cluster, trace);
+        this.window = new NoteWindow(cluster);
     }
 
     @Override
@@ -185,9 +182,8 @@ class Query extends GroundRead<Piece> {
         asked = true;
         QueryRequest.Builder request = request()
                 .setWindowMicros(window.microsToAsk(
-                        peer, Wire.retentionMs(pieces.get(0).route().range()), sole))
-                .setLaterPage(paging)
-                .setOneRange(lateReplies > 1);
+                        Wire.retentionMs(pieces.get(0).route().range()), sole))
+                .setLaterPage(paging);
         ground.begun().forEach(request::addReadUpTo);
         if (sole) {
             request.setPageBytes(IntMath.saturatedMultiply(request.getPageBytes(), PAGES_IN_SOLE_REPLY));
@@ -209,27 +205,6 @@ class Query extends GroundRead<Piece> {
 
     @Override
     void received(Ask ask, Message message) {
-        long goodForNanos = message.getQueryReply().getGoodForNanos();
-        if (goodForNanos != 0 && cluster.loop.nanos() - ask.sentNanos >= goodForNanos) {
-            lateReplies++;
-            return;
-        }
-        if (!window.needsWitness(ask.peer, message, !asks.isEmpty())) {
-            timed(ask, message, window.elapsed(ask.peer, message, ask.sentNanos));
-            return;
-        }
-        // Meanwhile the ask keeps its ground claimed.
-        asks.add(ask);
-        window.vouchFor(ask.peer, message, elapsedNanos -> {
-            if (!hasEnded() && asks.remove(ask)) {
-                timed(ask, message, elapsedNanos);
-                resume();
-            }
-        });
-    }
-
-    /** {@code elapsedNanos}: the most that had passed since the query began when the reply was read, by a server's clock. */
-    private void timed(Ask ask, Message message, long elapsedNanos) {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
         metColdGround |= reply.getCold();
@@ -242,7 +217,7 @@ class Query extends GroundRead<Piece> {
             useful = useful || ground.overlaps(span);
         }
         boolean pageFull = reply.getPageFull() && search.limit == 0;
-        if (useful && !take(ask, message, answered, elapsedNanos)) {
+        if (useful && !take(ask, message, answered)) {
             if (window.keepsMissing()) {
                 noteRefusal("its replies do not reach back to the start of the search");
                 refusedBy(ask.peer, reply.getHintsList());
@@ -260,10 +235,10 @@ class Query extends GroundRead<Piece> {
     }
 
     /** False if the reply had to be thrown away. */
-    private boolean take(Ask ask, Message message, List<Span> answered, long elapsedNanos) {
+    private boolean take(Ask ask, Message message, List<Span> answered) {
         QueryReply reply = message.getQueryReply();
         boolean first = window.isUnused();
-        NoteWindow.Verdict verdict = window.judge(ask.peer, message, ask.sentNanos, elapsedNanos);
+        NoteWindow.Verdict verdict = window.judge(message, ask.sentNanos);
         if (verdict == NoteWindow.Verdict.TOO_SHORT) {
             return false;
         }

@@ -29,7 +29,7 @@ final class Trace {
         }
     }
 
-    /** Those that were pinged for it, to confirm a lease or to time it. Each is there once. */
+    /** Those that were pinged for it, to confirm a lease. Each is there once. */
     final List<Peer> witnesses = new ArrayList<>(1);
 
     private List<Peer> servers = List.of();
@@ -58,11 +58,6 @@ final class Trace {
         if (last == null || last.route.position() != route.position()) {
             last = new Visit(route, last);
         }
-    }
-
-    /** The routes that it has asked for, perhaps more than once. */
-    Stream<Route> routes() {
-        return routesFrom(last);
     }
 
     private static Stream<Route> routesFrom(@Nullable Visit last) {

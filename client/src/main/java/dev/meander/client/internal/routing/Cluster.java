@@ -25,7 +25,6 @@ public final class Cluster {
     public final ClusterMap map = new ClusterMap(0);
     public final Alarms alarms;
     public final Peers peers;
-    public final KeepAlive keepAlive;
     public final Witnesses witnesses;
     public final Replicas replicas;
     public final MapFeed feed;
@@ -43,7 +42,6 @@ public final class Cluster {
         outages = new Outages(loop, map);
         throttle = new Throttle(loop);
         peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay, stamps);
-        keepAlive = new KeepAlive(loop, peers);
         witnesses = new Witnesses(loop, peers, alarms);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, map, peers, seeds, id);
@@ -55,7 +53,6 @@ public final class Cluster {
 
     public void close() {
         feed.close();
-        keepAlive.close();
         calls.close();
         peers.close();
     }

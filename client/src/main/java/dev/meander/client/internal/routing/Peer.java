@@ -3,9 +3,7 @@ package dev.meander.client.internal.routing;
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Members;
-import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.LinkedHashMap;
@@ -15,15 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
-    /** A server renews its leases about this often. */
-    private static final long RENEWAL_NANOS = 500_000_000;
-
-    /**
-     * A first read there must wait for a lease, which a range that has just split cannot renew at once. So such a link
-     * is passed over, unless the others have a queue.
-     */
-    private static final int NEW_LINK_COST = 4;
-
     private static final double FADE_NANOS = 20_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
@@ -38,28 +27,11 @@ public final class Peer {
 
     Server server;
 
-    /** Null until it has answered a read or a ping, and for a server whose clock would stop together with this one. */
-    @Nullable
-    RemoteClock clock;
-
-    private int clockId;
-
     /** Its version clock less this process's, as its last reply showed. */
     long clockAheadMicros = Long.MIN_VALUE / 2;
 
     /** As its last reply showed. */
     int clusterVersion;
-
-    /** Until then, its leases may all be older than this link's first message. */
-    private long newUntilNanos;
-
-    /** When it was last sent a reading of this process's clock. */
-    long stampedNanos = NEVER;
-
-    /** For {@link KeepAlive}: when a read was last noted here, and until when the link is kept fresh. */
-    long readNanos = NEVER;
-
-    long keptUntilNanos;
 
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;
@@ -114,6 +86,11 @@ public final class Peer {
         return !isDown(now) && (detector.isFresh(now) || callDetector.isFresh(now));
     }
 
+    /** Whether it has ever answered a small read or a ping. */
+    boolean hasAnswered() {
+        return observedNanos != NEVER;
+    }
+
     /** For how long it has owed a reply and sent nothing at all. */
     public long silenceNanos(long now) {
         return detector.silenceNanos(now);
@@ -133,40 +110,7 @@ public final class Peer {
     double cost(long now) {
         double weight = FADE_NANOS / (FADE_NANOS + now - observedNanos);
         double nanos = Math.max(weight * latencyNanos, (double) silenceNanos(now));
-        return (nanos + 500_000)
-                * (1 + detector.owed() / 8.0)
-                * (1 + weight * load / 50)
-                * (now < newUntilNanos ? NEW_LINK_COST : 1);
-    }
-
-    /** Takes in the reading that the server's reply carries. A restart gives it a new clock. */
-    void observeClock(Message reply, long now) {
-        if (reply.getClockId() != clockId) {
-            clockId = reply.getClockId();
-            clock = clockId == 0 ? null : new RemoteClock();
-            newUntilNanos = now + RENEWAL_NANOS;
-        }
-        if (reply.hasQueryReply()) {
-            newUntilNanos = 0;
-        }
-        if (clock != null) {
-            clock.observe(reply.getNanos(), now);
-        }
-    }
-
-    /** Whether the reply carries a reading of {@link #clock}. */
-    boolean isTimeOf(Message reply) {
-        return clockId != 0 && reply.getClockId() == clockId;
-    }
-
-    /** Whether it is on this machine and its peers are not. It must then renew its lease for each read. */
-    boolean isBeside() {
-        return observedNanos != NEVER && clock == null;
-    }
-
-    /** The age of the latest reading of its clock, or 0 if there is none. */
-    public long clockAgeNanos(long now) {
-        return clock == null ? 0 : now - clock.observedNanos();
+        return (nanos + 500_000) * (1 + detector.owed() / 8.0) * (1 + weight * load / 50);
     }
 
     /** A slow server's figure falls gently, so that one that stalls now and then stays out of use. */

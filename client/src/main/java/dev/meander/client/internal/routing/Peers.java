@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -69,8 +70,10 @@ public final class Peers {
         long sent = loop.nanos();
         peer.detector.owe(sent);
         window.sent(sent);
-        peer.stampedNanos = sent;
-        request.setNanos(sent).setMachine(loop.machine());
+        if (peer.clusterVersion < Protocol.SINCE_0_5) {
+            // Without these, a server of 0.4.0 would renew its lease for every read.
+            request.setNanos(sent).setMachine(loop.machine());
+        }
         if (timed && !request.hasPing() && peer.gathered++ == 0) {
             loop.execute(() -> peer.gathered = 0);
         }
@@ -79,9 +82,6 @@ public final class Peers {
             long now = loop.nanos();
             peer.detector.settle();
             window.answered(sent);
-            if (!isLost(reply) && peer.relay == null) {
-                peer.observeClock(reply, now);
-            }
             heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);

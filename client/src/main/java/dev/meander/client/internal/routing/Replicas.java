@@ -28,8 +28,6 @@ public final class Replicas {
     /** Best first. A replica that is no reader cannot answer if the map is right, but can correct it if not. */
     private enum Rank {
         READER,
-        /** On this machine, where each read costs a round trip to its leader anyway. */
-        READER_BESIDE,
         SLOW_READER,
         OTHER
     }
@@ -142,9 +140,7 @@ public final class Replicas {
             if (down || !usable.test(peer)) {
                 continue;
             }
-            Rank rank = !isReader(range, peer)
-                    ? Rank.OTHER
-                    : slow ? Rank.SLOW_READER : peer.isBeside() ? Rank.READER_BESIDE : Rank.READER;
+            Rank rank = !isReader(range, peer) ? Rank.OTHER : slow ? Rank.SLOW_READER : Rank.READER;
             if (rank.compareTo(bestRank) < 0) {
                 best.clear();
                 bestRank = rank;

@@ -16,17 +16,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a reply's lease confirmed by a second replica, since this process's clock and the server's may both have stood
- * still. No write is acknowledged without a lease's holder until a majority's causal clocks are past the lease's end. So
+ * Has a reply's lease confirmed by a second replica, since the server's clock may have stood still in a pause of its
+ * machine. No write is acknowledged without a lease's holder until a majority's causal clocks are past the lease's end. So
  * the lease is good if half of the voters show an earlier one after the read was sent, and a token that the lease's holder
  * names, which a restart would have changed.
  *
  * <p>The second replica is pinged beside the read, once for all the reads that leave together.
  */
 public final class Witnesses {
-    /** The cluster version from which replies carry a {@link LeaseClaim}. */
-    private static final int SINCE = 2;
-
     private record Testimony(long causalNanos, long token) {
         static final Testimony AWAITED = new Testimony(Long.MAX_VALUE - 1, 0);
         static final Testimony NONE = new Testimony(Long.MAX_VALUE, 0);
@@ -39,7 +36,6 @@ public final class Witnesses {
     private final Loop loop;
     private final Peers peers;
     private final Alarms alarms;
-    private boolean needed;
     private @Nullable Round gathering;
 
     Witnesses(Loop loop, Peers peers, Alarms alarms) {
@@ -69,12 +65,11 @@ public final class Witnesses {
          */
         public boolean prepare(Route route, Peer server, List<Peer> called) {
             List<Long> voters = route.range().getMembers().getVotersList();
-            return !needed || voters.size() <= 2 || call(voters, server, 1, false, called);
+            return voters.size() <= 2 || call(voters, server, 1, false, called);
         }
 
         /** Says, now or later, whether the reply is sure to be current. */
         public void confirm(Peer server, Message reply, List<Peer> called, Consumer<Boolean> onVerdict) {
-            needed |= reply.getVersion() >= SINCE;
             if (!reply.hasLease()) {
                 onVerdict.accept(true);
             } else if (reply.getCausalNanos() >= reply.getLease().getEndNanos()) {
@@ -118,6 +113,9 @@ public final class Witnesses {
                 Testimony testimony = testimonies.get(peer);
                 if (peer.isStalled(now)) {
                     peers.listen(peer, now);
+                    peers.probe(peer);
+                } else if (!peer.hasAnswered()) {
+                    // Opens its link, so that no later read waits for that.
                     peers.probe(peer);
                 }
                 if (testimony == null && !peer.isStalled(now)) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.RemoteClock;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -66,11 +65,6 @@ class SessionTest implements Loop, Network, Link {
     @Override
     public Access access() {
         return Access.WRITE;
-    }
-
-    @Override
-    public RemoteClock remoteClock() {
-        return new RemoteClock();
     }
 
     @Override
