@@ -14,13 +14,15 @@ A ground range had no majority. Of three puts of one item in a batch, only the l
 
 ## Fix
 
-None, and none was tried. Two were considered. Sending the newest folded put with another destination after a refusal would slow the refusals of a moving item when its home is what is down, since a refusal's code
-does not say which range is. Folding only within one ground range would change the batching of every client. Either needed more testing of the write path than there was time for.
+When a folded put is refused after its tour of the home's replicas, the newest earlier put that needs other ranges is taken out and sent by itself, with those before it still folded into it.
+
+Folding only within one ground range was the other option, and was not built. It would slow a busy item that crosses a border in every healthy cluster, to mend a case that needs an outage.
+The fear that unfolding slows refusals when the home is down was wrong for a home that the client knows to be out of reach: its lane refuses all at once, without a tour.
 
 ## Cost
 
-None.
+If the item's present ground is what is down, each change of destination among the folded puts costs one more refusal. A put with under a second left shares the refusal, since sending it would leave it in doubt.
 
 ## Test
 
-`FoldedPutScenarioTest`, as a known issue.
+`FoldedPutScenarioTest`.

@@ -20,13 +20,16 @@ over 256 KiB in a heap under 128 MiB.
 initializes in a full heap may fail for good.
 
 A model that tried to break this found a regression: on a runtime without `java.management`, a client with a small heap could not connect. It now asks only if that module is there.
-It also found that `-Xmx255m` still overfills, since ZGC chooses its pages before the heap is rounded up to 256 MiB. That is left as an expected failure.
+It also found that `-Xmx255m` still overfills, since ZGC chooses its pages before the heap is rounded up to 256 MiB.
+
+Later both holes were closed by doubting in one direction: a heap that is reported as exactly 128 or 256 MiB counts as just under that, and a runtime that cannot name its collector counts as ZGC.
+Counting so under every collector would have deleted the question, but would cut G1's answers in heaps of up to 128 MiB to an eighth.
 
 ## Cost
 
-None with another collector or a larger heap, beyond that one question. Under 128 MiB with ZGC a full page of the default size counts
+None with a known other collector or a larger heap, beyond that one question. Under 128 MiB with ZGC a full page of the default size counts
 as 2 MiB, so an answer may be refused at an eighth of `maxAnswerBytes`. A lower `pageBytes` avoids that.
 
 ## Test
 
-`LargeValuesTest.theyCountWithWhatTheyTakeOfASmallHeapUnderZgc`, and the two after it.
+`LargeValuesTest.theyCountWithWhatTheyTakeOfASmallHeapUnderZgc`, and the one after it.

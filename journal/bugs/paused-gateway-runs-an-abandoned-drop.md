@@ -7,19 +7,20 @@ A model testing the clients.
 ## How it showed
 
 A caller's `DEL` got no reply from a paused gateway. The caller hung up, repeated it through another gateway, and added a member. The first gateway woke and deleted that member.
+It was later shown for every kind of write: an abandoned `PUT` or `GEOADD` undid an acknowledged move.
 
 ## Cause
 
-A drop is named only when the gateway reads the command, so the old `DEL` counts as a new drop. Nothing in it says when it was sent, and a caller's close looks like a half-close, after which replies are still owed.
+A write gets its stamp, and a drop its name, only when the gateway reads the request. Nothing in a request says when it was sent, and a caller's close looks like a half-close, after which replies are still owed.
 
 ## Fix
 
-None, and none was tried. A full cure needs something from the caller, such as a condition on the drop, which `DEL` has no place for. The docs now say that a repeat settles only the drops that a client or gateway has begun.
+The gateway notices its own pauses, and changes nothing for a request that is older than the end of one. [The design](../paused-gateways.md) has the options and what remains.
 
 ## Cost
 
-None.
+After a pause of a second, callers that still wait get `unavailable`, and busy connections are closed once.
 
 ## Test
 
-`RedisOrderScenarioTest.aDelThatItsCallerGaveUpSparesWhatIsAddedAfterItsRepeat`, as a known issue.
+`PausedGatewayTest`, and the tests of pauses in `RedisOrderScenarioTest`.

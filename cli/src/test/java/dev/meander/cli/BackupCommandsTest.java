@@ -87,7 +87,7 @@ class BackupCommandsTest {
         writes.add(Write.put("odd", "large", -90, 180, large));
         writes.add(Write.put("odd", "=\"Zürich\"\n\0😀", -0.0, Double.MIN_VALUE, new byte[0]));
         writes.add(Write.put("odd", "fields", 1, 2, new byte[0])
-                .fields(Map.of("n", 0.1, "whole", 7, "yes", true, "text", "true")));
+                .fields(Map.of("n", 0.1, "whole", 7, "owner", 9007199254740993L, "yes", true, "text", "true")));
         writes.add(Write.put("odd", "expires", 1, 2, new byte[0]).ttl(Duration.ofHours(1)));
         assertThat(from.batch(writes)).allMatch(Outcome::saved);
         good = clusters.resolve("good");
