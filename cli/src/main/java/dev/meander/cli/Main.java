@@ -55,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommand.class,
             DrainCommand.class,
             UpgradeCommand.class,
+            ExpireCommand.class,
             VouchCommand.class,
             SnapshotCommand.class,
             RecoverCommand.class,

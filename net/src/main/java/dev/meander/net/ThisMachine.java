@@ -19,6 +19,8 @@ final class ThisMachine {
     /** All of them, where Java counts only those that a container's quota or an affinity mask leaves it. */
     static final int CORES = cores();
 
+    private static final long BOOT = LINUX ? boot() : 0;
+
     private ThisMachine() {}
 
     static Uptime uptime() {
@@ -26,17 +28,22 @@ final class ThisMachine {
             if (!LINUX) {
                 return new Uptime(0, 0);
             }
+            String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+            return new Uptime(BOOT, (long) (Double.parseDouble(seconds) * 1000));
+        } catch (IOException e) {
+            // It may be out of file descriptors just now.
+            return new Uptime(0, 0);
+        }
+    }
+
+    private static long boot() {
+        try {
             // A container's uptime may be shifted against its kernel's.
             Path shifts = Path.of("/proc/self/timens_offsets");
             String boot = name() + (Files.exists(shifts) ? Files.readString(shifts) : "");
-            String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
-            return new Uptime(
-                    UUID.nameUUIDFromBytes(boot.getBytes(StandardCharsets.UTF_8))
-                            .getLeastSignificantBits(),
-                    (long) (Double.parseDouble(seconds) * 1000));
+            return UUID.nameUUIDFromBytes(boot.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
         } catch (IOException e) {
-            // It may be out of file descriptors just now. The wall clocks then have to do, as after a boot.
-            return new Uptime(0, 0);
+            throw new UncheckedIOException("cannot tell which boot of the machine this is", e);
         }
     }
 

@@ -106,7 +106,44 @@ class HomeTimeScenarioTest {
         stage.rest();
 
         long due = put(stage, 0, 30);
-        assertTimeLeft(stage, 0, due);
+        assertThat(read(stage, Question.search(stage.town.whole())).getFirst().timeLeft())
+                .isBetween(Duration.ofSeconds(29), Duration.ofSeconds(30));
+        assertGoes(stage, due);
+    }
+
+    /** Its voters and the ground's are paused, and take the write before they hear of any server that has run on. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void aWriteAtAHomeThatHasStoodStillGetsItsWholeTimeAlsoInAnExport(int others) {
+        Stage stage = stage(7);
+        List<Machine> sleepers = stage.cluster.machines.subList(0, 3);
+        // With many items an export reads the ground in order, and with few it asks the homes.
+        for (int number = 1; number <= others; number++) {
+            stage.put(bike(number), stage.town.place());
+        }
+        put(stage, 0, 1000);
+        stage.place(Key.CONTROL, stage.cluster.machines.subList(4, 7));
+        stage.place(HOME, sleepers);
+        stage.place(Stage.key(bike(0), stage.town.place()), sleepers);
+        Runnable heal = stage.cluster.network.separate(
+                sleepers.stream().map(machine -> machine.computer).toList(),
+                stage.cluster.machines.subList(3, 7).stream()
+                        .map(machine -> machine.computer)
+                        .toList());
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(40 * SECONDS);
+        wakes.forEach(Runnable::run);
+        stage.world.runFor(5 * SECONDS);
+        long due = put(stage, 0, 60);
+        heal.run();
+        stage.world.runFor(25 * SECONDS);
+
+        assertThat(read(stage, Question.export(List.of())))
+                .filteredOn(item -> item.timeLeft() != null)
+                .singleElement()
+                .satisfies(
+                        item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(34), Duration.ofSeconds(36)));
         assertGoes(stage, due);
     }
 
@@ -184,9 +221,9 @@ class HomeTimeScenarioTest {
     private static void assertGoes(Stage stage, long due) {
         Question all = Question.search(stage.town.whole());
         stage.world.runFor(due - 10 * MILLIS - stage.world.now());
-        assertThat(read(stage, all)).hasSize(1);
+        assertThat(read(stage, all)).extracting(Item::id).contains(bike(0).id());
         stage.world.runFor(3 * SECONDS);
-        assertThat(read(stage, all)).isEmpty();
+        assertThat(read(stage, all)).extracting(Item::id).doesNotContain(bike(0).id());
     }
 
     private static List<Item> read(Stage stage, Question question) {

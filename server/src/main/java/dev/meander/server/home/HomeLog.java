@@ -139,7 +139,6 @@ final class HomeLog {
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDone(done);
         done.clear();
-        home.time.addNews(batch);
         again.forEach(turn -> batch.addAgain(turn.place()));
         batch.setFresh(writes.stream().allMatch(turn -> turn.fresh));
         batch.setNamesBases(true);
@@ -148,13 +147,8 @@ final class HomeLog {
             if (!turn.write().getBackground()) {
                 leadership.recordWrite(turn.name.homeKey());
             }
-            if (turn.write().getTtlMs() > 0 && batch.getLatestMs() == 0) {
-                batch.setLatestMs(home.time.latestMillis());
-            }
-            if (turn.write().getClient() == 0 && batch.getExpiredMs() == 0) {
-                batch.setExpiredMs(home.time.expiredMillis());
-            }
         }
+        home.time.addTo(batch);
         Command command = Command.newBuilder().setHome(batch).build();
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
         if (!leadership.propose(

@@ -540,7 +540,7 @@ public final class HomeState implements RangeState {
                     new HomeRow(
                             place.getCell(),
                             place.getVersion(),
-                            place.getDeadlineMs() == 0 ? 0 : Math.max(1, place.getDeadlineMs() - time.getSkewMs()),
+                            place.getDeadlineMs() == 0 ? 0 : Math.max(1, place.getDeadlineMs() - Skew.least(time)),
                             row.liveReceipts(forgotten, sweep)),
                     changes);
         }

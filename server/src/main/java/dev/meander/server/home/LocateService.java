@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerCursor;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterTime;
@@ -23,6 +24,7 @@ import dev.meander.wire.WireItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class LocateService {
     private final Replicas replicas;
     private final ReadQueue queue;
     private final HomeReads reads;
+    private final WriteService writes;
     private final GroundCaller ground;
     private final ClusterTime clock;
 
@@ -55,6 +58,7 @@ public final class LocateService {
     private int reading;
 
     public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WriteService writes, ClusterTime clock) {
+        this.writes = writes;
         this.ground = writes.ground;
         this.reads = reads;
         this.clock = clock;
@@ -129,14 +133,17 @@ public final class LocateService {
             if (!isLed() || !isAnswerable(state, readUpTo)) {
                 return Message.newBuilder().setFailure(replicas.notHere(key));
             }
+            OptionalLong time = state.hasExpiring() ? writes.exportMillis(home) : OptionalLong.of(0);
             // An export begins with this question, and must not go by a guess for its items' time left.
-            if (request.getCountItems() && state.hasExpiring() && clock.millis() == 0) {
+            if (request.getCountItems() && time.isEmpty()) {
                 return Wire.failed(
-                        Failure.Code.UNAVAILABLE,
-                        "items that expire need the time, and the control range has yet to tell it");
+                        Failure.Code.UNAVAILABLE, "the home has items that expire, and has yet to learn its time");
             }
             Key end = home.span().end();
             LocateReply.Builder found = LocateReply.newBuilder();
+            if (reply.version() >= Protocol.SINCE_0_5) {
+                found.setTimeMs(time.orElse(0));
+            }
             if (name != null) {
                 HomeRow row = state.table().get(name);
                 add(state, name, row, found);

@@ -38,15 +38,22 @@ final class Readings {
         return Sets.intersection(nodes, byNode.keySet()).immutableCopy();
     }
 
-    /** The time that most of the clocks have passed. One that has not been read, or has rebooted, has passed none. */
+    /**
+     * The time that most of the clocks have passed. One that has not been read, or has rebooted, has passed none. Fewer
+     * will do while some voter has never had a clock: every deadline has then been counted from one of them.
+     */
     long passed(HomeTime time, long now) {
-        return read(time).stream()
+        int majority = time.getClocksCount() / 2 + 1;
+        long running = time.getClocksList().stream()
+                .filter(clock -> clock.getBoot() != 0)
+                .count();
+        List<Long> latestFirst = read(time).stream()
                 .map(clock -> least(clock, now))
                 .sorted(Comparator.reverseOrder())
-                .skip(time.getClocksCount() / 2)
-                .findFirst()
-                .map(median -> Math.max(median, time.getReachedMs()))
-                .orElse(time.getReachedMs());
+                .limit(majority)
+                .toList();
+        boolean enough = !latestFirst.isEmpty() && latestFirst.size() > running - majority;
+        return enough ? Math.max(latestFirst.getLast(), time.getReachedMs()) : time.getReachedMs();
     }
 
     /** No clock that has been read was later when the round began. */

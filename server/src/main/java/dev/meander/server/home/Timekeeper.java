@@ -6,6 +6,7 @@ import dev.meander.server.base.ClusterTime;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeTime;
+import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,9 +43,6 @@ final class Timekeeper {
     /** Between the rounds while some voter is new or silent, so that it soon has a clock. */
     private static final long LACKING_MILLIS = 1000;
 
-    /** A change of the skew that is smaller is not logged. */
-    private static final long SKEW_GRAIN_MILLIS = 20;
-
     /** A client waits for a whole stall, and would be in doubt if the refusal came later. */
     private static final long REPLY_MILLIS = 500;
 
@@ -78,7 +76,12 @@ final class Timekeeper {
 
     /** Once the home has applied all that earlier leaders have logged, and before any write. */
     void resume() {
-        time = home.state.time();
+        time = home.state.hasExpiring()
+                ? home.state.time()
+                : home.state.time().toBuilder()
+                        .clearHorizonMs()
+                        .clearShortfallUntilMs()
+                        .build();
         proposed = time;
     }
 
@@ -125,19 +128,42 @@ final class Timekeeper {
         return latest == 0 ? expiredMillis() : latestMillis() - MARGIN_MILLIS;
     }
 
-    /** For the writes that have been made ready. */
-    long latestMillis() {
+    /** See {@code LocateReply.time_ms}. Empty until a round has ended. */
+    OptionalLong exportMillis() {
+        if (isBeforeUpgrade()) {
+            return cluster.isCurrent() ? OptionalLong.of(cluster.millis()) : OptionalLong.empty();
+        }
+        return latest == 0 ? OptionalLong.empty() : OptionalLong.of(latestMillis() + Skew.least(time));
+    }
+
+    private long latestMillis() {
         return latest == 0 ? cluster.millis() : latest + now() - endedAt;
     }
 
+    /** Whether there is reason for an entry even without writes. */
     boolean hasNews() {
-        return !time.getClocksList().equals(proposed.getClocksList())
-                || time.getSkewMs() != proposed.getSkewMs()
-                || (home.state.hasExpiring() && time.getReachedMs() - proposed.getReachedMs() >= IDLE_MILLIS / 2);
+        long unlogged = time.getReachedMs() - proposed.getReachedMs();
+        return (home.state.hasExpiring() && unlogged >= IDLE_MILLIS / 2)
+                || (!time.equals(proposed)
+                        && !time.toBuilder()
+                                .setReachedMs(proposed.getReachedMs())
+                                .build()
+                                .equals(proposed));
     }
 
-    /** Every entry must pass through here, so that no reading is logged before the clocks that it was made by. */
-    void addNews(HomeBatch.Builder batch) {
+    /** Completes an entry that has its writes. All must pass here, so that no time is logged before the clocks that gave it. */
+    void addTo(HomeBatch.Builder batch) {
+        long longest = 0;
+        for (Write write : batch.getWritesList()) {
+            longest = Math.max(longest, write.getTtlMs());
+            if (write.getClient() == 0) {
+                batch.setExpiredMs(expiredMillis());
+            }
+        }
+        if (longest > 0) {
+            batch.setLatestMs(latestMillis());
+            time = latest == 0 ? time : Skew.covering(time, batch.getLatestMs() + longest);
+        }
         if (hasNews()) {
             batch.setTime(time);
             proposed = time;
@@ -251,12 +277,9 @@ final class Timekeeper {
             endedAt = now;
             lastHeard = all ? readings.heardOf(voters) : lastHeard;
             latest = readings.latest(time, now);
-            HomeTime.Builder next = time.toBuilder().setReachedMs(readings.passed(time, now));
+            time = time.toBuilder().setReachedMs(readings.passed(time, now)).build();
             long clusterMillis = readings.clusterMillis(now);
-            if (clusterMillis != 0 && Math.abs(clusterMillis - latest - time.getSkewMs()) > SKEW_GRAIN_MILLIS) {
-                next.setSkewMs(clusterMillis - latest);
-            }
-            time = next.build();
+            time = clusterMillis == 0 ? time : Skew.measured(time, clusterMillis - latest);
             if (target.isPresent()) {
                 home.log.flushSoon();
             }

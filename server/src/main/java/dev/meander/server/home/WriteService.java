@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,12 @@ public final class WriteService {
         if (leader != null) {
             leader.log.flushSoon();
         }
+    }
+
+    /** See {@link Timekeeper#exportMillis}. */
+    OptionalLong exportMillis(Replica home) {
+        HomeLeader leader = leaderOf(home);
+        return leader == null ? OptionalLong.empty() : leader.time.exportMillis();
     }
 
     /** The servers that this one's homes reach only through others. */

@@ -22,6 +22,14 @@ class ReadingsTest {
     }
 
     @Test
+    void oneClockIsEnoughWhileOnlyTwoHaveBeenSet() {
+        HomeTime ofTwo = round(7, 0, 0).set(HomeTime.getDefaultInstance(), VOTERS, START);
+        assertThat(round(7, 9000).passed(ofTwo, 0)).isEqualTo(START + 9000);
+        assertThat(round(7, 9000, 5000).passed(ofTwo, 0)).isEqualTo(START + 5000);
+        assertThat(round(7, 9000).agree(ofTwo, 0)).isFalse();
+    }
+
+    @Test
     void theUptimeOfAnotherBootSaysNothing() {
         Readings rebooted = round(8, 9000, 9000, 9000);
         assertThat(rebooted.passed(time, 0)).isEqualTo(START);

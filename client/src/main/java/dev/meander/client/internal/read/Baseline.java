@@ -4,10 +4,12 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.wire.LocateRequest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * For each home, the version up to which it had <em>settled</em> its changes at the start of an export: the ground had
@@ -23,18 +25,20 @@ final class Baseline {
     /** The cell at which each home starts, in order. */
     private final long[] starts;
 
-    private final long[] versions;
+    private final List<Home> homes;
 
-    private Baseline(SortedMap<Key, Long> settled, long items, long wanted) {
+    private record Home(long settled, LongSupplier time) {}
+
+    private Baseline(SortedMap<Key, Home> settled, long items, long wanted) {
         this.items = items;
         this.wanted = wanted;
         this.starts = settled.keySet().stream().mapToLong(Key::cell).toArray();
-        this.versions = settled.values().stream().mapToLong(Long::longValue).toArray();
+        this.homes = List.copyOf(settled.values());
     }
 
     /** No layers means all. */
     static void take(Scope scope, Set<String> layers, Consumer<Baseline> then) {
-        SortedMap<Key, Long> settled = new TreeMap<>();
+        SortedMap<Key, Home> settled = new TreeMap<>();
         long[] items = {0, 0};
         LocateRequest question = LocateRequest.newBuilder()
                 .setCountItems(true)
@@ -44,7 +48,7 @@ final class Baseline {
                         scope,
                         question,
                         (start, reply) -> {
-                            settled.put(start, reply.getSettled());
+                            settled.put(start, new Home(reply.getSettled(), ExportTime.of(scope, reply)));
                             items[0] += reply.getItems();
                         },
                         () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1])))
@@ -54,7 +58,16 @@ final class Baseline {
 
     /** That of the home which had this key. Homes never merge, so it holds for all of the home that has it now. */
     long versionAt(Key homeKey) {
+        return homeOf(homeKey).settled;
+    }
+
+    /** Likewise its {@link ExportTime}. */
+    long millisAt(Key homeKey) {
+        return homeOf(homeKey).time.getAsLong();
+    }
+
+    private Home homeOf(Key homeKey) {
         int at = Arrays.binarySearch(starts, homeKey.cell());
-        return versions[at >= 0 ? at : -at - 2];
+        return homes.get(at >= 0 ? at : -at - 2);
     }
 }

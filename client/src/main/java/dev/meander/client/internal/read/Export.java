@@ -7,6 +7,7 @@ import dev.meander.client.Item;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
@@ -105,11 +106,11 @@ public final class Export {
 
     private void give(ByteString rows, Baseline baseline, GivenNames given) {
         List<Item> items = new ArrayList<>();
-        long nowMillis = scope.cluster.peers.timeMillis();
         RowPage.forEach(rows, (name, row) -> {
-            if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
+            Key home = name.homeKey();
+            if (Rows.version(row, 0) <= baseline.versionAt(home) && isWanted(name)) {
                 given.add(name);
-                items.add(item(name, row, nowMillis));
+                items.add(item(name, row, baseline.millisAt(home)));
             }
         });
         if (!items.isEmpty()) {

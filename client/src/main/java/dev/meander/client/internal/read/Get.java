@@ -17,6 +17,7 @@ import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks an item's home where it is, and reads it there, or the row that it has left there. Starts again if neither is to be had. */
@@ -24,6 +25,7 @@ public final class Get extends Operation {
     private final ItemName name;
     private final Consumer<Optional<Item>> onItem;
     private final boolean values;
+    private LongSupplier time;
     private boolean missedOnce;
 
     /**
@@ -43,9 +45,16 @@ public final class Get extends Operation {
         this.name = name;
         this.values = values;
         this.onItem = onItem;
+        this.time = scope.cluster.peers::timeMillis;
     }
 
-    static Item item(Scope scope, ItemName name, WireItem item) {
+    /** Counts the time left from this, and not from the time of the last reply. */
+    Get countingFrom(LongSupplier time) {
+        this.time = time;
+        return this;
+    }
+
+    static Item item(ItemName name, WireItem item, LongSupplier time) {
         byte[] attributes = item.getAttributes().toByteArray();
         return new Item(
                 name.layer(),
@@ -55,7 +64,7 @@ public final class Get extends Operation {
                 item.getValue().toByteArray(),
                 item.getVersion(),
                 Attributes.fields(attributes, 0, attributes.length),
-                Attributes.timeLeft(attributes, 0, attributes.length, scope.cluster.peers.timeMillis()));
+                Attributes.timeLeft(attributes, 0, attributes.length, time.getAsLong()));
     }
 
     @Override
@@ -137,7 +146,7 @@ public final class Get extends Operation {
 
     private void fetched(@Nullable WireItem found) {
         if (found != null) {
-            onItem.accept(Optional.of(item(scope, name, found)));
+            onItem.accept(Optional.of(item(name, found, time)));
         } else if (missedOnce) {
             wakeBy(backOff());
         } else {

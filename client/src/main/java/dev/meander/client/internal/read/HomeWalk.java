@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -32,6 +33,8 @@ final class HomeWalk {
 
     private static final int MAX_GETS = 16;
 
+    private record Moved(ItemName name, LongSupplier time) {}
+
     private final Scope scope;
     private final ToLongFunction<Key> since;
     private final Predicate<ItemName> wanted;
@@ -40,7 +43,7 @@ final class HomeWalk {
     private final PageQueue<List<Item>> pages;
     private final List<Fetch> fetches = new ArrayList<>();
     /** Items that were no longer where their home had said. */
-    private final ArrayDeque<ItemName> moved = new ArrayDeque<>();
+    private final ArrayDeque<Moved> moved = new ArrayDeque<>();
 
     private Key from;
     /** The last name listed, if a page has ended among the names of the key {@link #from}. */
@@ -80,11 +83,13 @@ final class HomeWalk {
         while (!scope.hasEnded() && !moved.isEmpty() && gets < MAX_GETS && pages.room() > 0) {
             gets++;
             scope.renew();
-            new Get(scope, moved.remove(), true, item -> {
+            Moved next = moved.remove();
+            new Get(scope, next.name, true, item -> {
                         gets--;
                         item.ifPresent(found -> pages.add(List.of(found)));
                         advance();
                     })
+                    .countingFrom(next.time)
                     .resume();
         }
         if (scope.hasEnded() || ended || locating || !moved.isEmpty()) {
@@ -115,15 +120,16 @@ final class HomeWalk {
         from = next;
         after = reply.getAfter();
         scope.renew();
+        LongSupplier time = ExportTime.of(scope, reply);
         Set<ItemName> arriving = new HashSet<>();
         List<Item> items = new ArrayList<>();
         for (WireItem item : reply.getArrivingList()) {
             ItemName name = ItemName.of(item.getName());
             if (isWanted(name) && arriving.add(name)) {
-                items.add(Get.item(scope, name, item));
+                items.add(Get.item(name, item, time));
             }
         }
-        Fetch fetch = new PageFetch();
+        Fetch fetch = new PageFetch(time);
         for (Place place : reply.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
             if (isWanted(name) && !arriving.contains(name)) {
@@ -146,17 +152,20 @@ final class HomeWalk {
     private final class PageFetch extends Fetch {
         private List<Item> items = new ArrayList<>();
 
-        PageFetch() {
+        private final LongSupplier time;
+
+        PageFetch(LongSupplier time) {
             super(HomeWalk.this.scope, new Trace());
+            this.time = time;
         }
 
         @Override
         boolean settle(Want want, Fetched fetched) {
             WireItem item = itemOf(want, fetched, true);
             if (item != null) {
-                items.add(Get.item(scope, want.name, item));
+                items.add(Get.item(want.name, item, time));
             } else {
-                moved.add(want.name);
+                moved.add(new Moved(want.name, time));
             }
             return true;
         }

@@ -1,0 +1,66 @@
+package dev.meander.cli;
+
+import static dev.meander.cli.Run.on;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Write;
+import dev.meander.launch.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ExpireCommandTest {
+    private static final Duration HOUR = Duration.ofHours(1);
+    private static final Duration OUTAGE = Duration.ofSeconds(15);
+
+    /** The server in fact runs on, so the outage is counted twice. */
+    @Test
+    void anOutageIsTakenOnceOffTheItemsFromBeforeIt(@TempDir Path dir) throws InterruptedException {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());
+        cluster.start();
+        try (MeanderClient client = cluster.connect()) {
+            Instant before = Instant.now().minusSeconds(1);
+            client.write(put("lasting"));
+            client.write(put("long").ttl(HOUR));
+            client.write(put("short").ttl(OUTAGE.multipliedBy(2)));
+            Instant from = Instant.now().plusSeconds(1);
+            Instant until = from.plus(OUTAGE);
+            Thread.sleep(OUTAGE.plusSeconds(2));
+            long newer = client.write(put("newer").ttl(HOUR)).version();
+
+            on(cluster.dir(), "expire", "--off-from", before, "--off-until", until, "--apply")
+                    .exits(Exit.INVALID, "not all machines were off");
+            on(cluster.dir(), "expire", "--off-from", from, "--off-until", until.plus(HOUR), "--apply")
+                    .exits(Exit.INVALID, "in the past");
+            assertThat(on(cluster.dir(), "expire", "--off-from", from, "--off-until", until)
+                            .ok()
+                            .out())
+                    .contains("Overdue: 1. To be shortened: 1.");
+            assertThat(client.get("a", "short")).isPresent();
+
+            for (int changes : new int[] {1, 0}) {
+                assertThat(on(cluster.dir(), "expire", "--off-from", from, "--off-until", until, "--apply")
+                                .ok()
+                                .out())
+                        .contains("Deleted: " + changes + ". Shortened: " + changes + ".");
+            }
+            assertThat(client.get("a", "short")).isEmpty();
+            assertThat(client.get("a", "lasting").orElseThrow().timeLeft()).isNull();
+            assertThat(client.get("a", "newer").orElseThrow().version()).isEqualTo(newer);
+            assertThat(client.get("a", "long").orElseThrow().timeLeft())
+                    .isCloseTo(HOUR.minus(OUTAGE).minus(Duration.between(from, Instant.now())), Duration.ofSeconds(5));
+        } finally {
+            cluster.kill();
+        }
+    }
+
+    private static Write put(String id) {
+        return Write.put("a", id, 1, 2, new byte[0]);
+    }
+}
