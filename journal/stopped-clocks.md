@@ -1,5 +1,7 @@
 # Stopped clocks: leases and windows through the pause of a machine
 
+The callers' clocks that this page chose have since been [deleted](deleting-callers-clocks.md).
+
 ## The problem
 
 A hypervisor that pauses a machine may stop its monotonic clock. The server then wakes and trusts a lease that ran out long

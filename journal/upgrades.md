@@ -66,3 +66,19 @@ with 405aa02. With 1, 3 and 6 servers, both exports had every acknowledged write
 
 The authority's key is never kept, so a new certificate means a new authority, and three rolls: trust both, show the new, drop the old. Reading
 the folder again on a signal would save the restarts, but open links would outlive the credentials that they were admitted with. Not built.
+
+## Dropping cluster version 1
+
+The written rule was to raise the oldest version, and a server refused a folder below that. This would have refused every folder of 0.2.0 and 0.3.0, which must open in every later release.
+
+| Option | Verdict |
+|---|---|
+| Refuse them, and have the operator run 0.4.0 and `meander upgrade` first | No. Old data would need an old program for ever. |
+| Open at version 1, and switch once all servers have started | No. The server would have to speak version 1 meanwhile, which is the code to be deleted. |
+| Raise the folder to the newest version | No. A cluster of 0.4.0 that never ran `upgrade` has version 2 in its builds but not 3, so its other servers would stop. |
+| Raise the folder to the oldest version that the build has | Chosen. It is one `max`. |
+
+What is dropped is the *speaking* of a version. Reading what it saved and applying what it logged stay, and they follow from the records alone. No check of the other servers is needed: one of 0.3.0 has no version in common with
+0.5.0, so no link opens, and one of 0.4.0 takes up version 2 at the first message, as it would at a switch.
+
+It took out 162 lines of the product and 159 of tests, before the branches in drops, expiry and recovery. Some scenarios had run at version 1 only because a witness hides the loss of an older rule. They now strip the witnesses from the messages.
