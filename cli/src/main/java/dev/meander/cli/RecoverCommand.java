@@ -10,6 +10,7 @@ import dev.meander.server.recovery.coordinator.Findings.LostRange;
 import dev.meander.server.recovery.coordinator.Findings.Remnant;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RestoredDisks;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -31,14 +32,15 @@ final class RecoverCommand extends ClientCommand {
 
     @Option(
             names = "--accept-loss",
-            description = "Do it, and give up the servers that do not answer. Without this, nothing is changed.")
+            description =
+                    "Do it, and give up the servers that do not answer. Needs --plan. Without this, nothing is changed.")
     private boolean acceptLoss;
 
     @Option(
             names = "--plan",
             paramLabel = "CODE",
-            description = "With --accept-loss: stop if more would be lost than the run that printed this code showed."
-                    + " By default the last run without --accept-loss counts.")
+            description =
+                    "The code that a run without --accept-loss printed. It stops if more would be lost than that showed.")
     private @Nullable String plan;
 
     @Option(
@@ -47,8 +49,19 @@ final class RecoverCommand extends ClientCommand {
                     + " one `meander snapshot begin`. Items of any age may then be lost or come back.")
     private boolean salvage;
 
+    @Option(
+            names = "--unsure-dir",
+            paramLabel = "DIR",
+            description =
+                    "Where to write the file of items that may have been deleted or lost. Default: the working directory.")
+    private Path unsureDir = Path.of("");
+
     @Override
     public Integer call() {
+        if (acceptLoss && plan == null) {
+            throw new IllegalArgumentException("--accept-loss needs --plan CODE. Run `meander recover` without options"
+                    + " first: it shows what would be lost, and prints the code");
+        }
         ClientOptions options = cluster.clientOptions();
         long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
         Coordinators.run(
@@ -60,9 +73,9 @@ final class RecoverCommand extends ClientCommand {
                                 options.servers(),
                                 options.cluster(),
                                 passBytes,
-                                LookFiles.ofUser(terminal()::say),
+                                new UnsureItemFile(unsureDir, terminal()::say),
                                 terminal()::say)
-                        .start(acceptLoss, plan, salvage, this::show));
+                        .start(acceptLoss ? plan : null, salvage, this::show));
         return Exit.OK;
     }
 
@@ -92,13 +105,17 @@ final class RecoverCommand extends ClientCommand {
         }
         printItems("Items that went back to an older version", findings.setBack());
         printItems("Items of which no copy is left", findings.gone());
+        printItems("Items that may have been deleted or lost", findings.unsure());
+        findings.unsureFiles()
+                .forEach(file -> line("Their last known rows are in " + file
+                        + ". Remove the lines that you do not want back, and load the rest with `meander import`."));
         line(
                 acceptLoss
                         ? "Recovered. The cluster serves."
                         : "Nothing was changed. Servers that can come back with their disks lose nothing, so try that"
                                 + " first. Otherwise run this again with --accept-loss"
                                 + (findings.restored().needSalvage() ? " --salvage" : "")
-                                + (findings.plan().isEmpty() ? "." : " --plan " + findings.plan()));
+                                + " --plan " + findings.plan());
     }
 
     private void printLost(Findings findings) {
@@ -130,6 +147,11 @@ final class RecoverCommand extends ClientCommand {
             line("Disks that " + (acceptLoss ? "were" : "would be") + " given up: "
                     + String.join(", ", findings.givenUp())
                     + ". Should one come back, its server sets the folder aside and starts empty.");
+            if (!acceptLoss) {
+                line(
+                        "Before you go on, make sure that those of these servers that do not answer are switched off. If they"
+                                + " are only cut off from the others, they may go on serving clients, and what they save is lost.");
+            }
         }
     }
 
@@ -192,6 +214,8 @@ final class RecoverCommand extends ClientCommand {
                 "items_set_back", toJson(findings.setBack()),
                 "items_lost", toJson(findings.gone())));
         RestoredDisks restored = findings.restored();
+        all.put("items_unsure", toJson(findings.unsure()));
+        all.put("unsure_files", findings.unsureFiles());
         all.put("salvage", restored.needSalvage());
         all.put("barrier", restored.barrier() == 0 ? "" : Long.toString(restored.barrier()));
         return all;

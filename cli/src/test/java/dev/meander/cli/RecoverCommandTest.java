@@ -2,6 +2,7 @@ package dev.meander.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.meander.client.MeanderClient;
@@ -45,8 +46,9 @@ class RecoverCommandTest {
         replaceDisk("n1");
         replaceDisk("n2");
         assertThat(on("recover").ok().out())
-                .contains("lost their majority", "n1,n2", "What may be lost", "--accept-loss");
-        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "only one server answers");
+                .contains("lost their majority", "n1,n2", "What may be lost", "switched off", "--accept-loss --plan");
+        on("recover", "--accept-loss").exits(Exit.INVALID, "needs --plan");
+        acceptLoss().exits(Exit.UNAVAILABLE, "only one server answers");
 
         cluster.startNode("n1");
         cluster.startNode("n2");
@@ -78,8 +80,7 @@ class RecoverCommandTest {
         cluster.jvmFlags(List.of("-Xmx128m"));
         cluster.names().forEach(cluster::startNode);
 
-        on("recover").ok();
-        JsonNode done = on("recover", "--accept-loss", "--json").ok().json();
+        JsonNode done = acceptLoss("--json").ok().json();
 
         assertThat(done.at("/items_lost/count").asLong()).isZero();
         assertThat(on("near", 0, 0, "30000km", "--count").ok().out()).isEqualTo("300\n");
@@ -96,28 +97,8 @@ class RecoverCommandTest {
         Files.createDirectories(cluster.folder("n2").resolve("set-aside-1"));
         cluster.names().forEach(cluster::startNode);
 
-        on("recover").ok();
-        assertThat(on("recover", "--accept-loss").ok().out())
+        assertThat(acceptLoss().ok().out())
                 .contains("n1/set-aside-1", "cannot be read, and is not used: n2: set-aside-1", "Recovered");
-        assertHolds(rows);
-    }
-
-    /** No server that the look reached is left to tell of it. */
-    @Test
-    void aRunWithoutAPlanIsHeldToTheLastLookOnItsMachine() throws IOException {
-        importRows(1);
-        cluster.killNode("n3");
-        FileDisk.setAside(cluster.folder("n3"));
-        List<String> rows = importRows(2);
-        replaceDisk("n1");
-        assertThat(on("recover").ok().out()).contains("would be given up: n1, n3");
-
-        cluster.killNode("n2");
-        cluster.startNode("n1");
-        cluster.startNode("n3");
-        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "than the last look showed (no answer from n1, n2, n3)");
-        cluster.startNode("n2");
-        on("recover", "--accept-loss").ok();
         assertHolds(rows);
     }
 
@@ -149,7 +130,7 @@ class RecoverCommandTest {
                 .forEach(name ->
                         assertThat(cluster.folder(name).resolve("set-aside-1")).doesNotExist());
 
-        on("recover", "--accept-loss").ok();
+        acceptLoss().ok();
         assertHolds(rows);
     }
 
@@ -159,14 +140,18 @@ class RecoverCommandTest {
         signal("-STOP", "n1");
         replaceDisk("n2");
         cluster.startNode("n2");
-        on("recover", "--accept-loss").exits(Exit.UNAVAILABLE, "no look");
-        on("recover").ok();
-        on("recover", "--accept-loss").ok();
+        acceptLoss().ok();
 
         signal("-CONT", "n1");
         on("status", "--wait", 60).ok();
         assertThat(cluster.folder("n1").resolve("set-aside-1")).isDirectory();
         assertHolds(rows);
+    }
+
+    private Run acceptLoss(Object... options) {
+        String plan = on("recover", "--json").ok().json().get("plan").asString();
+        Object[] consent = {"recover", "--accept-loss", "--plan", plan, "--unsure-dir", dir};
+        return on(ObjectArrays.concat(consent, options, Object.class));
     }
 
     private void signal(String signal, String name) throws IOException, InterruptedException {

@@ -90,10 +90,8 @@ class KeptRowLimitsScenarioTest {
         recoverTheBike(writeMuch);
     }
 
-    /** With no look before it, as the documents say for snapshots. */
     private void recoverTheBike(boolean isKnownToBeLost) {
         Operator operator = new Operator(stage.cluster);
-        operator.hasSeenTheWorst = false;
         var gone = operator.recover().gone().first();
         List<Name> left = everything();
         if (isKnownToBeLost) {

@@ -13,14 +13,13 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Simulated servers share one heap, so this counts what a server is given to hold until it founds its ranges. */
+/** Simulated servers share one heap, so this counts the rows that a server has been sent, and has not yet written to its disk. */
 class LargeLoanScenarioTest {
     private static final long HEAP_BYTES = 32 << 20;
     private static final Point PARIS = new Point(48.85, 2.35);
@@ -46,16 +45,19 @@ class LargeLoanScenarioTest {
         machines.forEach(Machine::start);
         AtomicLong held = new AtomicLong();
         AtomicLong most = new AtomicLong();
-        stage.cluster.network.tap((_, _, message) -> {
-            most.accumulateAndGet(held.addAndGet(message.getRecovery().getLend().getSerializedSize()), Math::max);
-            if (message.getRecovery().hasRevive()) {
-                held.set(0);
+        Machine founder = machines.get(2);
+        AtomicLong written = new AtomicLong(founder.drive.stagedBytes);
+        stage.cluster.network.tap((_, to, message) -> {
+            if (to == founder.computer) {
+                long sent = message.getRecovery().getLend().getSerializedSize()
+                        + message.getRecoveryReply().getSerializedSize();
+                most.accumulateAndGet(held.addAndGet(sent) - (founder.drive.stagedBytes - written.get()), Math::max);
             }
         });
 
         assertThat(new Operator(stage.cluster).recover().gone().count()).isZero();
 
-        KnownIssue.shows(
-                "the loans", () -> assertThat(most.get()).as("the loans").isLessThan(HEAP_BYTES));
+        assertThat(held.get()).as("all loans").isGreaterThan(HEAP_BYTES);
+        assertThat(most.get()).as("the loans at one time").isLessThan(HEAP_BYTES / 4);
     }
 }

@@ -13,6 +13,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
+import dev.meander.server.ground.KeptRows;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -109,7 +110,7 @@ class RecoveryFaultsScenarioTest {
         replaceDisks(n1, n2);
         n3.drive.full++;
         long began = world.now();
-        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("the disk of n3 is too full");
+        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("the disk of n3 is too full");
         assertThat(world.now() - began).isLessThan(20 * SECONDS);
 
         n3.drive.full--;
@@ -154,7 +155,8 @@ class RecoveryFaultsScenarioTest {
                 .map(machine -> machine.computer.address())
                 .toList();
 
-        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("two servers run under the name n3");
+        assertThatThrownBy(() -> operator.begin(true).await())
+                .hasMessageContaining("two servers run under the name n3");
 
         namesake.stop(true);
         operator.recover();
@@ -195,6 +197,32 @@ class RecoveryFaultsScenarioTest {
         Throwable failure = catchThrowable(run::await);
 
         assertThat(failure).isNull();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    /** It asks the new range's other voters for a kept row that it lacks, and finds their links closed, as after their restart. */
+    @Test
+    void theFoundingServerAsksAgainOverANewLink() {
+        Point rome = new Point(41.9, 12.5);
+        stage.split(new Key(Math.max(PARIS.cell(), rome.cell()), 0));
+        assertThat(client.writeNow(Edit.put(Stage.bike(0), rome)).error()).isNull();
+        world.runFor(3 * SECONDS);
+        n3.stop(true);
+        assertThat(n3.drive.image.rows(Span.GROUND).keySet().removeIf(row -> KeptRows.isKept(row.name)))
+                .isTrue();
+        replaceDisks(n1, n2);
+        n3.start();
+        Operator.Run run = operator.begin(true);
+        AtomicInteger searches = new AtomicInteger();
+        cluster.network.tap((from, _, message) -> {
+            if (from == n3.computer && message.getRecovery().hasSearch() && searches.getAndIncrement() == 0) {
+                world.after(0, () -> cluster.network.resetLinks(1));
+            }
+        });
+
+        run.await();
+
+        assertThat(searches).as("the two voters, and one again").hasValueGreaterThan(2);
         assertThat(everything()).hasSize(BIKES);
     }
 
@@ -263,15 +291,13 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother(boolean withPlan) {
+    @Test
+    void aCopyThatHasDecayedSinceTheLookIsNotUsedWithoutAnother() {
         replaceDisks(n1, n2);
         Findings shown = operator.look();
         n3.drive.damage(Span.GROUND);
 
-        assertThatThrownBy((withPlan ? operator.carryOut(shown) : operator.begin(true))::await)
-                .hasMessageContaining("showed");
+        assertThatThrownBy(operator.carryOut(shown)::await).hasMessageContaining("showed");
         assertThat(operator.carryOut(operator.look()).await().gone().count()).isEqualTo(BIKES);
     }
 
@@ -327,7 +353,6 @@ class RecoveryFaultsScenarioTest {
         holders.subList(0, 2).forEach(machine -> machine.stop(true));
         Findings shown = operator.look();
         holders.getLast().stop(false);
-        assertThatThrownBy(() -> operator.begin(true).await()).hasMessageContaining("ground would start empty");
         assertThatThrownBy(() -> operator.carryOut(shown).await()).hasMessageContaining("no longer what plan");
 
         holders.getLast().start();
@@ -476,6 +501,7 @@ class RecoveryFaultsScenarioTest {
         assertThat(everything()).hasSize(BIKES);
         assertThat(stage.problems()).anyMatch(problem -> problem.contains("a recovery has stopped"));
 
+        assertThat(operator.look().needsRecovery()).isTrue();
         assertThat(operator.recover().givenUp()).isEmpty();
         stage.rest();
         assertThat(stage.problems()).isEmpty();

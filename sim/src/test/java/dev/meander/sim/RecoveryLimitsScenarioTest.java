@@ -71,44 +71,30 @@ class RecoveryLimitsScenarioTest {
     }
 
     @Test
-    void aRunWithoutAPlanLosesNoMoreThanTheLookBeforeItShowed() {
-        lookAndLoseTheBestCopy();
+    void aRunLosesNoMoreThanItsPlanShowed() {
+        Findings shown = lookAndLoseTheBestCopy();
         restartTheOthers();
-        assertWaitsForTheBestCopy(operator);
-    }
-
-    @Test
-    void aRunOnAnotherMachineIsHeldToTheLookToo() {
-        lookAndLoseTheBestCopy();
-        assertWaitsForTheBestCopy(new Operator(cluster));
+        assertWaitsForTheBestCopy(shown);
     }
 
     /** The server is empty, and so is not among those that would be given up. */
     @Test
-    void aRunIsHeldToASetAsideFolderThatTheLookShowed() {
+    void aRunIsHeldToASetAsideFolderThatItsPlanShowed() {
         write(Edit.put(bike(1), PARIS));
         List.of(n1, n2).forEach(machine -> machine.stop(true));
         n1.wipe();
         n2.drive.setAside();
         cluster.machines.forEach(Machine::start);
-        operator.look();
+        Findings shown = operator.look();
         n2.stop(false);
-        assertWaitsForTheBestCopy(operator);
+        assertWaitsForTheBestCopy(shown);
     }
 
     @Test
-    void aNewLookAgreesToTheGreaterLoss() {
+    void aNewPlanAgreesToTheGreaterLoss() {
         lookAndLoseTheBestCopy();
-        operator.look();
-        operator.begin(true).await();
+        operator.carryOut(operator.look()).await();
         assertThat(served()).containsExactly("b0");
-    }
-
-    @Test
-    void aLookOutlastsARestartOfEveryServer() {
-        lookAndLoseTheBestCopy();
-        restartTheOthers();
-        assertWaitsForTheBestCopy(new Operator(cluster));
     }
 
     @Test
@@ -117,72 +103,55 @@ class RecoveryLimitsScenarioTest {
         List.of(n1, n3).forEach(Machine::wipe);
         List.of(n1, n3).forEach(Machine::start);
         operator.seeds = List.of(n1.computer.address(), n3.computer.address());
-        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("has any data of a cluster");
+        assertThatThrownBy(operator::look).hasMessageContaining("has any data of a cluster");
 
         new Operator(cluster).recover();
         assertThat(served()).containsExactly("b0");
     }
 
-    /** The look reaches only n2. */
+    /** The plan showed n2 as silent too, and no copy at all. */
     @Test
-    void aRunIsHeldToALookOfWhichNoTraceIsWithinReach() {
-        write(Edit.put(bike(1), PARIS));
-        n1.stop(true);
-        operator.look();
-        n2.stop(true);
-        n1.wipe();
-        List.of(n1, n3).forEach(Machine::start);
-        Operator stranger = stranger();
-        assertThatThrownBy(stranger.begin(true)::await).hasMessageContaining("no look");
+    void aPlanOfAnEarlierOutageAgreesToNothing() {
+        n3.start();
+        stage.world.runFor(10 * SECONDS);
+        List.of(n2, n3).forEach(machine -> machine.stop(false));
+        Findings earlier = operator.look();
+        List.of(n2, n3).forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        n3.stop(true);
+        stage.world.runFor(10 * SECONDS);
+        lookAndLoseTheBestCopy();
 
-        n2.start();
-        stranger.begin(true).await();
-        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertWaitsForTheBestCopy(earlier);
     }
 
     @Test
-    void aLookOnAnotherMachineIsEnoughToGiveUpWhatItShowed() {
-        List.of(n1, n2).forEach(machine -> machine.stop(true));
-        n1.wipe();
-        List.of(n1, n3).forEach(Machine::start);
-        stranger().look();
-        stranger().begin(true).await();
-        assertThat(served()).containsExactly("b0");
-    }
-
-    /** As after a restore from snapshots, where servers may set their folders aside by themselves. */
-    @Test
-    void noLookIsNeededIfEveryCopyIsWithinReach() {
+    void aFolderThatIsLostDuringTheRunStopsIt() {
         write(Edit.put(bike(1), PARIS));
         List.of(n1, n2).forEach(machine -> machine.stop(true));
-        List.of(n1, n2).forEach(machine -> machine.drive.setAside());
+        n1.wipe();
+        n2.drive.setAside();
         cluster.machines.forEach(Machine::start);
-        stranger().begin(true).await();
-        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        Operator.Run run = operator.carryOut(operator.look());
+        cluster.await("the fence", 60, () -> run.hasSaid("Fencing"));
+        n2.stop(true);
+        n2.wipe();
+        n2.start();
+
+        assertThatThrownBy(run::await).hasMessageContaining("no longer what plan");
     }
 
     /** The first run's fence has given up the disk of the best copy, so the second does not count it as silent. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRerunIsHeldToTheCopiesOfARunThatFoundNoLook(boolean findsOneOfAnEarlierOutage) {
-        Operator runner = stranger();
-        if (findsOneOfAnEarlierOutage) {
-            n3.start();
-            stage.world.runFor(10 * SECONDS);
-            List.of(n1, n2).forEach(machine -> machine.stop(false));
-            runner.look();
-            List.of(n1, n2).forEach(Machine::start);
-            stage.world.runFor(10 * SECONDS);
-            n3.stop(true);
-            stage.world.runFor(10 * SECONDS);
-        }
+    @Test
+    void aRerunIsHeldToTheCopiesOfItsPlan() {
         DiskImage old = n1.drive.image.copy();
         write(Edit.put(bike(1), PARIS));
         List.of(n1, n2).forEach(machine -> machine.stop(true));
         n1.restore(old);
         List.of(n1, n2).forEach(machine -> machine.drive.setAside());
         cluster.machines.forEach(Machine::start);
-        Operator.Run first = runner.begin(true);
+        Findings shown = operator.look();
+        Operator.Run first = operator.carryOut(shown);
         cluster.network.setCensor(
                 message -> message.getRecovery().hasRevive() ? Message.getDefaultInstance() : message);
         cluster.await("the fence", 120, () -> first.hasSaid("Founding"));
@@ -191,18 +160,19 @@ class RecoveryLimitsScenarioTest {
         stage.world.runFor(SECONDS);
         cluster.network.setCensor(message -> message);
 
-        assertWaitsForTheBestCopy(stranger());
+        assertWaitsForTheBestCopy(shown);
     }
 
     /** The comparison may need any set-aside folder, for an item that was moving. */
     @ParameterizedTest
     @ValueSource(strings = {"stops", "stops after a look", "stops, returns and stops", "returns empty"})
-    void aRunThatResumesAfterTheFoundingIsHeldToTheLookToo(String source) {
+    void aRunThatResumesAfterTheFoundingIsHeldToItsPlanToo(String source) {
         List.of(n1, n2).forEach(machine -> machine.stop(true));
         List.of(n1, n2).forEach(machine -> machine.drive.setAside());
         cluster.machines.forEach(Machine::start);
         cluster.network.setCensor(message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
-        Operator.Run first = operator.carryOut(operator.look());
+        Findings shown = operator.look();
+        Operator.Run first = operator.carryOut(shown);
         cluster.await("the new ranges", 120, () -> first.hasSaid("Holding writes"));
         first.interrupt();
         cluster.network.setCensor(message -> message);
@@ -216,6 +186,7 @@ class RecoveryLimitsScenarioTest {
         }
         if (source.equals("stops after a look") || source.equals("stops, returns and stops")) {
             assertThat(looksAndMisses("n2")).isFalse();
+            shown = operator.look();
         }
         n2.stop(true);
         if (source.equals("returns empty")) {
@@ -224,7 +195,7 @@ class RecoveryLimitsScenarioTest {
         }
         stage.world.runFor(10 * SECONDS);
 
-        assertThatThrownBy(operator.begin(true)::await).hasMessageContaining("no answer from n2");
+        assertThatThrownBy(operator.carryOut(shown)::await).hasMessageContaining("no longer what plan");
 
         assertThat(looksAndMisses("n2")).isTrue();
         operator.begin(true).await();
@@ -237,22 +208,17 @@ class RecoveryLimitsScenarioTest {
         return look.hasSaid("No answer from " + server);
     }
 
-    private Operator stranger() {
-        Operator stranger = new Operator(cluster);
-        stranger.hasSeenTheWorst = false;
-        return stranger;
-    }
-
-    private void lookAndLoseTheBestCopy() {
+    private Findings lookAndLoseTheBestCopy() {
         write(Edit.put(bike(1), PARIS));
         n3.drive.setAside();
         n1.stop(true);
         n1.wipe();
         n1.start();
         n3.start();
-        assertThat(operator.look().lost().getFirst().copies().getFirst().server())
-                .isEqualTo("n2");
+        Findings shown = operator.look();
+        assertThat(shown.lost().getFirst().copies().getFirst().server()).isEqualTo("n2");
         n2.stop(false);
+        return shown;
     }
 
     private void restartTheOthers() {
@@ -260,10 +226,10 @@ class RecoveryLimitsScenarioTest {
         List.of(n1, n3).forEach(Machine::start);
     }
 
-    private void assertWaitsForTheBestCopy(Operator runner) {
-        assertThatThrownBy(runner.begin(true)::await).hasMessageContaining("the last look showed");
+    private void assertWaitsForTheBestCopy(Findings shown) {
+        assertThatThrownBy(operator.carryOut(shown)::await).hasMessageContaining("no longer what plan");
         n2.start();
-        runner.begin(true).await();
+        operator.recover();
         assertThat(served()).as("the best copy's items").contains("b1");
     }
 

@@ -414,17 +414,18 @@ class SnapshotMoversScenarioTest {
 
     /** A kept row can lie only at the key of its note. */
     @Test
-    void itGivesThemThoughTheyAreAtAnEarlierPlace() {
+    void itsRowsAtAnEarlierPlaceGoToTheFile() {
         arrange(false);
         late.getLast().stop(true);
         IntStream.range(0, BIKES).forEach(number -> stage.put(bike(number), new Point(48.851, 2.35)));
         moveAll();
         leaveOnlyParis();
         late.subList(0, 2).forEach(this::loseKeptRows);
-        new Operator(stage.cluster).recover();
+        Operator operator = new Operator(stage.cluster);
 
-        Map<Name, Hit> left = everything();
-        KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
+        assertThat(operator.recover().unsure().count()).isEqualTo(BIKES);
+
+        assertThat(operator.unsureRows).hasSize(BIKES).allMatch(row -> row.getLat() == PARIS.lat());
     }
 
     @ParameterizedTest

@@ -18,7 +18,6 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
@@ -43,6 +42,7 @@ class SoundCopyScenarioTest {
     private Machine damaged = stage.cluster.machines.get(0);
     private Machine sound = stage.cluster.machines.get(1);
     private final Machine lost = stage.cluster.machines.get(2);
+    private final Operator operator = new Operator(stage.cluster);
 
     @ParameterizedTest
     @CsvSource({"0, false", "1, false", "0, true"})
@@ -108,6 +108,7 @@ class SoundCopyScenarioTest {
         assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
         assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
         assertThat(findings.gone().count()).isZero();
+        assertThat(operator.unsureRows).isEmpty();
     }
 
     @Test
@@ -252,7 +253,7 @@ class SoundCopyScenarioTest {
         assertThat(findings.setBack().first()).containsExactly(bike(0).stored());
     }
 
-    /** Within the retention time the note of its move tells it from the deleted one. Later nothing does. */
+    /** Within the retention time the note of its move tells it from the deleted one. Later nothing does, and both go to the file. */
     @ParameterizedTest
     @CsvSource({"22, false", "22, true", "90, false", "90, true"})
     void itDoesSoIfItsHomeRowLagsOrIsInABadBlockToo(int secondsAgo, boolean lags) {
@@ -275,9 +276,12 @@ class SoundCopyScenarioTest {
         if (secondsAgo < 30) {
             assertThat(left).containsExactly("b0");
         } else {
-            assertThat(findings.gone().first()).contains(bike(0).stored());
-            KnownIssue.shows(
-                    "items left", () -> assertThat(left).as("items left").containsExactly("b0"));
+            assertThat(left).isEmpty();
+            assertThat(findings.gone().count()).isZero();
+            assertThat(findings.unsure().first()).containsExactlyInAnyOrder(bike(0).stored(), bike(1).stored());
+            assertThat(operator.unsureRows)
+                    .extracting(row -> row.getValue().toStringUtf8())
+                    .containsExactlyInAnyOrder("first", "deleted");
         }
     }
 
@@ -352,7 +356,7 @@ class SoundCopyScenarioTest {
 
     /** The note of its move leads into the block, which has taken the note of its delete. */
     @Test
-    void aDeletedItemIsNotListedThoughOnlyTheSoundCopyKnowsOfItsDelete() {
+    void aDeletedItemIsNotListedAsLostThoughOnlyTheSoundCopyKnowsOfItsDelete() {
         Key border = new Key(Math.max(PARIS.cell(), ROME.cell()), 0);
         stage.split(border);
         write(put(0, "deleted"));
@@ -369,9 +373,8 @@ class SoundCopyScenarioTest {
         Findings findings = recover();
 
         assertThat(at(ROME)).extracting(hit -> hit.item().id()).containsExactly("b9");
-        KnownIssue.shows(
-                "items listed",
-                () -> assertThat(findings.gone().first()).as("items listed").isEmpty());
+        assertThat(findings.gone().first()).isEmpty();
+        assertThat(findings.unsure().first()).containsExactly(bike(0).stored());
     }
 
     /** A run with a bad index no longer hides the rows that its drop had culled. Its home's cut is in the manifest. */
@@ -475,7 +478,7 @@ class SoundCopyScenarioTest {
         assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactlyInAnyOrder("b1", "b9");
     }
 
-    /** The founding server holds all that is lent in memory, for all its ranges at once. */
+    /** The founding server holds the names of all that is lent in memory, for all its ranges at once. */
     @Test
     void onlyTheRowsThatWereLostAreLent() {
         IntStream.range(0, 8).forEach(number -> write(put(number, "kept")));
@@ -487,7 +490,7 @@ class SoundCopyScenarioTest {
         damaged.drive.image.rows(Span.of(Stage.key(bike(3), PARIS))).clear();
         List<ByteString> lent = new ArrayList<>();
         stage.cluster.network.setCensor(message -> {
-            message.getRecovery().getLend().getStepsList().forEach(item -> lent.add(item.getName()));
+            message.getRecovery().getLend().getItemsList().forEach(item -> lent.add(item.getName()));
             return message;
         });
 
@@ -515,7 +518,7 @@ class SoundCopyScenarioTest {
     private Findings recover() {
         lost.wipe();
         stage.cluster.machines.forEach(Machine::start);
-        return new Operator(stage.cluster).recover();
+        return operator.recover();
     }
 
     private static Write put(int number, String value) {

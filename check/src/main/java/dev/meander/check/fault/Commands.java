@@ -1,11 +1,13 @@
 package dev.meander.check.fault;
 
+import com.google.common.collect.Iterables;
 import dev.meander.check.load.Tasks;
 import dev.meander.launch.LaunchException;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +47,15 @@ final class Commands {
                     .start();
             Tasks.within(limit, () -> !process.isAlive());
             return process.destroyForcibly().onExit().join().exitValue();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The last line that the command has written to its log. */
+    static String lastWords(LocalCluster cluster, String command) {
+        try {
+            return Iterables.getLast(Files.readAllLines(cluster.log(command)), "");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

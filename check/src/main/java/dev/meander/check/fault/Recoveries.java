@@ -10,6 +10,7 @@ import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.load.Tasks;
+import dev.meander.launch.LaunchException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Faults that take an operator and {@code meander recover}, and after which some recent writes may be gone. */
 record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, RandomGenerator random) {
+    private static final int MAX_PLANS = 3;
+
     /**
      * One replica of some ground loses its disk, and another is away until it has been given up. Half the time the
      * survivor has missed the last seconds.
@@ -44,9 +47,10 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         rig.start(List.of(wiped));
         outages.probe(target.sample());
 
-        Set<Long> announced = lostRanges(Commands.report(rig.cluster, "recover"));
-        long start = recorder.now();
-        JsonNode report = acceptLoss(target);
+        Recovered recovered = recover(target);
+        Set<Long> announced = lostRanges(recovered.plan);
+        long start = recovered.start;
+        JsonNode report = recovered.report;
         recorder.add(new Loss(since, until, start, List.copyOf(lostRanges(report)), setBack(report)));
         recorder.expect(
                 DURABLE,
@@ -85,25 +89,52 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         servers.forEach(health::allowRebuild);
         rig.start(servers);
         outages.probe(target.sample());
-        recorder.add(new Loss(since, until, until, null, setBack(acceptLoss(target, "--salvage"))));
+        recorder.add(new Loss(since, until, until, null, setBack(recover(target, "--salvage").report)));
         expectNothingLeft();
         return servers.toString();
     }
 
-    private JsonNode acceptLoss(Target target, String... options) {
-        JsonNode report = Commands.report(rig.cluster, "recover", ObjectArrays.concat("--accept-loss", options));
+    /** @param start when the run that gave the report began */
+    private record Recovered(JsonNode plan, long start, JsonNode report) {}
+
+    /** For some time after a failure, more ranges may stop between a plan and its run, which then changes nothing. */
+    private Recovered recover(Target target, String... options) {
+        for (int attempt = 1; ; attempt++) {
+            JsonNode plan = Commands.report(rig.cluster, "recover");
+            long start = recorder.now();
+            String[] consent = {
+                "--accept-loss",
+                "--plan",
+                plan.required("plan").asString(),
+                "--unsure-dir",
+                rig.cluster.dir().toString()
+            };
+            try {
+                JsonNode report =
+                        Commands.report(rig.cluster, "recover", ObjectArrays.concat(consent, options, String.class));
+                judge(target, report);
+                return new Recovered(plan, start, report);
+            } catch (LaunchException e) {
+                if (attempt == MAX_PLANS
+                        || !Commands.lastWords(rig.cluster, "recover").contains("no longer what plan")) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void judge(Target target, JsonNode report) {
         recorder.expect(
                 WHOLE,
                 "recover returned when the cluster served",
                 outages.probes().search(target.place()),
                 "" + report);
-        for (String what : List.of("set_back", "lost")) {
+        for (String what : List.of("set_back", "lost", "unsure")) {
             recorder.add(new Tally(
                     DURABLE,
                     "items that recover listed as " + what.replace('_', ' '),
                     report.required("items_" + what).required("count").asLong()));
         }
-        return report;
     }
 
     private void expectNothingLeft() {

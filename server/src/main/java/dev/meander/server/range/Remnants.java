@@ -9,7 +9,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.storage.Disk;
-import dev.meander.wire.Look;
 import dev.meander.wire.Losses;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
@@ -53,14 +52,12 @@ public final class Remnants {
     /** By range: see {@link Displacement}. */
     private final Map<Long, ReplicaRecord> ballots = new TreeMap<>();
 
-    private Look look;
     private Losses losses;
 
     Remnants(Services services, Disk disk, Persistence persistence, RemnantRecords saved) {
         this.services = services;
         this.disk = disk;
         this.persistence = persistence;
-        this.look = saved.getLook();
         this.losses = saved.getLosses();
         saved.getBallotsList().forEach(ballot -> ballots.put(ballot.getRange().getId(), ballot));
         saved.getRemnantsList()
@@ -68,17 +65,8 @@ public final class Remnants {
                         remnant.getRecord(), Lists.transform(remnant.getKeysList(), Wire::span), remnant.getMoved()));
     }
 
-    public Look look() {
-        return look;
-    }
-
     public Losses losses() {
         return losses;
-    }
-
-    public void remember(Look last) {
-        look = last;
-        save();
     }
 
     /** Not those of a run that has been overtaken. */
@@ -190,10 +178,10 @@ public final class Remnants {
                         .setRecord(remnant.record)
                         .setMoved(remnant.moved)
                         .addAllKeys(Lists.transform(remnant.keys.spans(), Wire::of)));
-        if (look.getCluster() != 0 || losses.getCluster() != 0) {
-            all.setLook(look).setLosses(losses);
+        if (losses.getCluster() != 0) {
+            all.setLosses(losses);
         }
-        if (byName.isEmpty() && ballots.isEmpty() && !all.hasLook()) {
+        if (byName.isEmpty() && ballots.isEmpty() && !all.hasLosses()) {
             persistence.changes().deleteRecord(SavedState.REMNANTS_RECORD);
         } else {
             persistence

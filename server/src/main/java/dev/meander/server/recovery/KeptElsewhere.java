@@ -11,22 +11,18 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Services;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.ground.StepService;
 import dev.meander.wire.Change;
-import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
-import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Adds to a {@link Rebuild} the {@link KeptRows} that its copy lacks, from the disks of the new range's voters. The
@@ -37,31 +33,19 @@ final class KeptElsewhere {
     /** Each costs a voter one read. */
     private static final int KEYS_PER_SEARCH = 1000;
 
-    private static final long SEARCH_NANOS = 30_000_000_000L;
-
-    private final Services services;
-    private final BiConsumer<RecoveryRequest, Consumer<Message.Builder>> self;
+    private final OtherDisks disks;
     private final Rebuild rebuild;
     private final RangeDescriptor range;
-    private final Consumer<String> failed;
     private final NavigableMap<Key, List<Place>> lacking;
     private final RowTable fetched = new RowTable();
 
     /** Every voter has been searched up to here. */
     private Key searched;
 
-    /** @param self serves a request on this server */
-    KeptElsewhere(
-            Services services,
-            BiConsumer<RecoveryRequest, Consumer<Message.Builder>> self,
-            Rebuild rebuild,
-            RangeDescriptor range,
-            Consumer<String> failed) {
-        this.services = services;
-        this.self = self;
+    KeptElsewhere(OtherDisks disks, Rebuild rebuild, RangeDescriptor range) {
+        this.disks = disks;
         this.rebuild = rebuild;
         this.range = range;
-        this.failed = failed;
         this.lacking = rebuild.notesWithoutRows(Wire.span(range));
         this.searched = Wire.span(range).start();
     }
@@ -94,39 +78,27 @@ final class KeptElsewhere {
                 .addAllNotes(notes)
                 .addAllNames(Lists.transform(notes, Place::getName));
         Map<ByteString, Place> byName = Maps.uniqueIndex(notes, Place::getName);
-        Iterator<Long> voters =
-                Lists.transform(range.getMembers().getVotersList(), Ids::nodeOf).iterator();
-        askEach(voters, request.build(), byName, done);
+        Iterator<Long> voters = range.getMembers().getVotersList().stream()
+                .map(Ids::nodeOf)
+                // The third seat may be that of a disk which is gone.
+                .filter(node -> !disks.isGone(node))
+                .iterator();
+        askEach(voters, request, byName, done);
     }
 
-    private void askEach(Iterator<Long> voters, RecoveryRequest request, Map<ByteString, Place> notes, Runnable done) {
+    private void askEach(
+            Iterator<Long> voters, RecoveryRequest.Builder request, Map<ByteString, Place> notes, Runnable done) {
         if (!voters.hasNext()) {
             done.run();
             return;
         }
-        long voter = voters.next();
-        Consumer<Message> take = reply -> {
-            if (reply.hasFailure()) {
-                failed.accept("it cannot search the disk of " + services.nameOf(voter) + ": "
-                        + reply.getFailure().getMessage());
-                return;
-            }
-            RecoveryReply page = reply.getRecoveryReply();
+        disks.read(voters.next(), request, page -> {
             page.getFoundList().forEach(row -> add(row, requireNonNull(notes.get(row.getName()))));
             if (page.getNextFolder().equals(SetAsideSearch.DISK_IN_USE)) {
                 searched = Key.min(searched, Wire.key(page.getNext()));
             }
             askEach(voters, request, notes, done);
-        };
-        String address = services.addressOf(voter);
-        if (voter == services.node()) {
-            self.accept(request, reply -> take.accept(reply.build()));
-        } else if (address == null) {
-            // The seat of a disk that is gone.
-            askEach(voters, request, notes, done);
-        } else {
-            services.calls().call(address, Message.newBuilder().setRecovery(request), SEARCH_NANOS, take);
-        }
+        });
     }
 
     private void add(Change found, Place note) {

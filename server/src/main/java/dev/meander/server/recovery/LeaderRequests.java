@@ -196,11 +196,9 @@ final class LeaderRequests {
             answer.setMark(claim.ticket);
         }
 
-        /** A coordinator or a leader that has only cluster version 1 knows no tickets. */
         private boolean hasTicket() {
             long ticket = request.getSteps().getGeneration();
-            return new Claim(request.getRun(), ticket).equals(claims.get(leader))
-                    || (ticket == 0 && services.version().current() == 1);
+            return new Claim(request.getRun(), ticket).equals(claims.get(leader));
         }
 
         void mend() {
@@ -213,8 +211,7 @@ final class LeaderRequests {
                         .forEach(mend::addRows);
                 // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
                 mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
-                mend.setSetBack(
-                        replica.descriptor().getRevived() && services.version().current() > 1);
+                mend.setSetBack(replica.descriptor().getRevived());
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)), _ -> {});
             }
         }

@@ -185,7 +185,10 @@ final class Rebuild {
                 .filter(each -> Wire.span(each.getRange()).contains(keys.start()))
                 .findFirst()
                 .orElseThrow();
-        Span stored = Wire.span(record.getRange()).intersect(keys);
+        lent.loadPage(Wire.span(record.getRange()).intersect(keys), stored -> page(record, stored, keys, done));
+    }
+
+    private void page(ReplicaRecord record, Span stored, Span keys, BiConsumer<RowTable, Span> done) {
         Page page = new Page(stored.end());
         Runnable read = () -> {
             Span span = new Span(keys.start(), page.end);
@@ -236,7 +239,7 @@ final class Rebuild {
             deletions.replay(held);
             load(left, loaded);
         };
-        shelf.read(record, lent.mergedInto(first, span), read, failed);
+        lent.loadNamed(span, named, () -> shelf.read(record, lent.mergedInto(first, span), read, failed));
     }
 
     private TailReplay replayOn(RowTable rows) {

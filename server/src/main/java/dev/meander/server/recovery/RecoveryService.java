@@ -23,7 +23,9 @@ import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,9 +49,14 @@ public final class RecoveryService {
     private final Surveyor surveyor;
     private final LeaderRequests leaders;
     private final Fences fences;
-    private final LentRows lent = new LentRows();
     private final ReadCount reads = new ReadCount();
     private final Repeats revivals = new Repeats();
+
+    /** Ranges that are written and not yet founded, by the id of the first of each request. */
+    private final Map<Long, StagedRanges> staged = new HashMap<>();
+
+    private Loans loans = new Loans();
+
     /** From the first request to the first fence: negative, and unlike that of any other start, whose fences are thus refused. */
     private long run;
 
@@ -73,10 +80,6 @@ public final class RecoveryService {
                 surveyor.survey(
                         request.getSurvey(),
                         survey -> answer(RecoveryReply.newBuilder().setSurvey(survey.setRun(run)), reply));
-            case LOOK -> {
-                replicas.remnants().remember(request.getLook());
-                replicas.whenSaved(done);
-            }
             case LOSSES -> {
                 replicas.remnants().remember(request.getLosses());
                 replicas.whenSaved(done);
@@ -84,7 +87,7 @@ public final class RecoveryService {
             case FENCE -> {
                 if (run == request.getRun() || run == request.getFence().getPreviousRun()) {
                     run = request.getRun();
-                    lent.clear();
+                    forgetPreparations();
                     fence(request.getFence(), done);
                 } else {
                     reply.accept(takenOver());
@@ -95,7 +98,7 @@ public final class RecoveryService {
                 ifObeyed(request, reply, () -> {
                     request.getDiscard().getRevivedList().forEach(services.map()::learn);
                     request.getDiscard().getServersList().forEach(services.map()::learn);
-                    lent.clear();
+                    forgetPreparations();
                     replicas.discardSealed(done);
                 });
             case SEARCH ->
@@ -104,7 +107,7 @@ public final class RecoveryService {
             case DENY -> ifObeyed(request, reply, () -> deny(request.getDeny(), reply));
             case LEND ->
                 ifObeyed(request, reply, () -> {
-                    request.getLend().getStepsList().forEach(lent::add);
+                    loans.add(request.getLend());
                     done.run();
                 });
             case REACH ->
@@ -117,8 +120,7 @@ public final class RecoveryService {
             case GIVEN_UP -> services.map().learn(request.getGivenUp());
             case RECORD_OF -> answer(fences.recordOf(request.getRecordOf()), reply);
             case HOLD -> {
-                // A coordinator that has only cluster version 1 fences nobody unless a range is lost.
-                if (request.getHold() && services.version().current() > 1) {
+                if (request.getHold()) {
                     ifObeyed(request, reply, () -> leaders.handle(request, reply));
                 } else {
                     leaders.handle(request, reply);
@@ -175,22 +177,43 @@ public final class RecoveryService {
             found(request, Collections.nCopies(ranges.size(), RangeMeta.getDefaultInstance()), List.of(), reply, saved);
             return;
         }
-        List<Span> spans = Lists.transform(ranges, Wire::span);
-        StagedRanges staged =
-                new StagedRanges(replicas, spans, failure -> reply.accept(Wire.failed(Failure.Code.CONFLICT, failure)));
-        Runnable written = () -> {
-            if (!found(request, staged.metas(), staged.stages(), reply, saved)) {
-                staged.discard();
+        stage(request, reply, written -> {
+            if (request.getRun() == run && revive.getStageOnly()) {
+                staged.put(ranges.getFirst().getId(), written);
+                saved.run();
+            } else if (!found(request, written.metas(), written.stages(), reply, saved)) {
+                written.discard();
             }
-        };
+        });
+    }
+
+    /** Writes the ranges' rows to the disk, unless an earlier request has. Answers only if that fails. */
+    private void stage(RecoveryRequest request, Consumer<Message.Builder> reply, Consumer<StagedRanges> written) {
+        List<RangeDescriptor> ranges = request.getRevive().getRangesList();
+        StagedRanges earlier = staged.remove(ranges.getFirst().getId());
+        if (earlier != null) {
+            written.accept(earlier);
+            return;
+        }
+        List<Span> spans = Lists.transform(ranges, Wire::span);
+        StagedRanges rows =
+                new StagedRanges(replicas, spans, failure -> reply.accept(Wire.failed(Failure.Code.CONFLICT, failure)));
+        OtherDisks disks = new OtherDisks(services, this::handle, run, rows::fail);
+        LentRows lent = new LentRows(loans, disks);
         open(
-                revive.getSource(),
-                staged::fail,
-                (shelf, copy) -> new Rebuild(replicas.states(), shelf, copy, spans, lent, staged::fail)
-                        .open(built -> staged.write(
+                request.getRevive().getSource(),
+                rows::fail,
+                (shelf, copy) -> new Rebuild(replicas.states(), shelf, copy, spans, lent, rows::fail)
+                        .open(built -> rows.write(
                                 built,
-                                i -> new KeptElsewhere(services, this::handle, built, ranges.get(i), staged::fail),
-                                written)));
+                                i -> new KeptElsewhere(disks, built, ranges.get(i)),
+                                () -> written.accept(rows))));
+    }
+
+    private void forgetPreparations() {
+        loans = new Loans();
+        staged.values().forEach(StagedRanges::discard);
+        staged.clear();
     }
 
     private boolean areFounded(List<RangeDescriptor> ranges) {
@@ -255,11 +278,11 @@ public final class RecoveryService {
     /** From the copy's own rows alone. */
     private void rebuild(Copy source, Span span, Consumer<Message.Builder> reply, Consumer<Rebuild> done) {
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+        LentRows none = new LentRows(new Loans(), new OtherDisks(services, this::handle, run, failed));
         open(
                 source,
                 failed,
-                (shelf, copy) ->
-                        new Rebuild(replicas.states(), shelf, copy, List.of(span), new LentRows(), failed).open(done));
+                (shelf, copy) -> new Rebuild(replicas.states(), shelf, copy, List.of(span), none, failed).open(done));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<Shelf, ReplicaRecord> opened) {
@@ -279,27 +302,23 @@ public final class RecoveryService {
     private List<RangeMeta> firstMetas(RecoveryRequest.Revive revive, List<RangeMeta> copied) {
         // A copy that is itself revived, and not yet released, already tells of the one that was lost.
         boolean foundedAgain = revive.getSource().getPartsList().stream().anyMatch(RangeDescriptor::getRevived);
-        boolean recordsLoss = services.version().current() > 1;
         List<RangeMeta> metas = new ArrayList<>();
         for (int i = 0; i < copied.size(); i++) {
             RangeMeta.Builder meta = copied.get(i).toBuilder();
             switch (RangeKind.of(revive.getRanges(i))) {
                 case GROUND -> {
                     if (!foundedAgain) {
-                        meta.setFloorWhenLost(recordsLoss ? meta.getFloor() : 0)
-                                .setErasedDropWhenLost(meta.getErasedDrop());
+                        meta.setFloorWhenLost(meta.getFloor()).setErasedDropWhenLost(meta.getErasedDrop());
                     }
-                    meta.setErasedDrop(recordsLoss ? Math.max(meta.getErasedDrop(), revive.getFloor()) : 0)
+                    meta.setErasedDrop(Math.max(meta.getErasedDrop(), revive.getFloor()))
                             .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
                 }
                 case CONTROL -> meta.addAllRoster(revive.getRosterList());
                 case HOME -> {
-                    if (recordsLoss) {
-                        if (!foundedAgain) {
-                            meta.setMarkWhenLost(meta.getMark()).setForgottenDropWhenLost(meta.getForgottenDrop());
-                        }
-                        meta.setForgottenDrop(Math.max(meta.getForgottenDrop(), revive.getFloor()));
+                    if (!foundedAgain) {
+                        meta.setMarkWhenLost(meta.getMark()).setForgottenDropWhenLost(meta.getForgottenDrop());
                     }
+                    meta.setForgottenDrop(Math.max(meta.getForgottenDrop(), revive.getFloor()));
                 }
             }
             metas.add(meta.build());

@@ -165,7 +165,6 @@ final class Surveyor {
         Survey.Builder survey = Survey.newBuilder()
                 .setSelf(host.self())
                 .setDisk(host.diskState())
-                .setLook(replicas.remnants().look())
                 .setWaitsForRoom(replicas.waitsForRoom())
                 .setReads(reads.get())
                 .setBelowReserve(!replicas.hasRoom())

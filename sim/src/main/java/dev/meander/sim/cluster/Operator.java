@@ -2,11 +2,7 @@ package dev.meander.sim.cluster;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
-import dev.meander.geo.Span;
-import dev.meander.protocol.RangeKind;
-import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
-import dev.meander.server.recovery.coordinator.Looks;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RecoveryException;
 import dev.meander.server.recovery.coordinator.RestoredDisks;
@@ -14,18 +10,17 @@ import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
-import dev.meander.wire.Look;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the shipped recovery, in a process of its own. Its methods run the world, so they are not for use in an event. */
 public final class Operator {
     private static final long PATIENCE_SECONDS = 600;
+    private static final int MAX_PLANS = 3;
 
     public final Computer computer;
     /** For its later runs; 0 for a random amount. */
@@ -34,35 +29,17 @@ public final class Operator {
     /** For its later runs; empty for the addresses of all servers. */
     public List<String> seeds = List.of();
 
-    /** While it has no look of its own, it is held to one that showed every disk as silent and no copy. That takes no simulated time. */
-    public boolean hasSeenTheWorst = true;
-
     /** For its later runs: whether they get {@code --salvage}. */
     public boolean salvages = true;
 
+    /** The rows that its runs have written to their files. */
+    public final List<Change> unsureRows = new ArrayList<>();
+
+    /** Whether writing to those files fails. */
+    public boolean diskIsFull;
+
     private final SimCluster cluster;
     private final World world;
-    private final Files files = new Files();
-
-    private final class Files implements Looks.Store {
-        private final Map<Long, Look> byCluster = new HashMap<>();
-
-        @Override
-        public Look read(long id) {
-            Look kept = byCluster.getOrDefault(id, Look.getDefaultInstance());
-            if (kept.getCluster() != 0 || !hasSeenTheWorst) {
-                return kept;
-            }
-            Look.Builder worst = Look.newBuilder().setCluster(id).addDamaged(Wire.of(Span.ALL));
-            cluster.machines.forEach(machine -> worst.addAllSilent(machine.disks));
-            return worst.build();
-        }
-
-        @Override
-        public void write(long id, Look look) {
-            byCluster.put(id, look);
-        }
-    }
 
     /** One run, which may still be going. */
     public final class Run {
@@ -70,8 +47,8 @@ public final class Operator {
         private final CompletableFuture<Findings> result;
         private final List<String> lines = new ArrayList<>();
 
-        private Run(boolean acceptLoss, @Nullable String plan) {
-            cluster.machines.forEach(machine -> machine.mayRebuild |= acceptLoss);
+        private Run(@Nullable String plan) {
+            cluster.machines.forEach(machine -> machine.mayRebuild |= plan != null);
             List<String> all = Lists.transform(cluster.machines, machine -> machine.computer.address());
             Recovery recovery = new Recovery(
                     loop,
@@ -79,9 +56,9 @@ public final class Operator {
                     seeds.isEmpty() ? List.copyOf(all) : seeds,
                     0,
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
-                    files,
+                    Operator.this::save,
                     this::said);
-            result = recovery.start(acceptLoss, plan, salvages, _ -> {});
+            result = recovery.start(plan, salvages, _ -> {});
         }
 
         private void said(String line) {
@@ -131,6 +108,15 @@ public final class Operator {
         this.computer = cluster.network.add("operator" + world.events(), 0);
     }
 
+    private String save(List<Change> rows) {
+        if (diskIsFull) {
+            throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
+        }
+        unsureRows.addAll(rows);
+        world.count("recovery.rows-unsure", rows.size());
+        return computer.address();
+    }
+
     /** Says what a recovery would do. */
     public Findings look() {
         return begin(false).await();
@@ -148,30 +134,27 @@ public final class Operator {
         }
     }
 
-    /** Ground with no copy is given up only by the code of a plan that has shown it. */
+    /** For some time after a failure, more ranges may stop between a look and the run. It then reads the new plan. */
     private Findings acceptAnyLoss() {
-        try {
-            return begin(true).await();
-        } catch (RecoveryException e) {
-            if (e.code() != Failure.Code.CONFLICT) {
-                throw e;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return begin(true).await();
+            } catch (RecoveryException e) {
+                if (e.code() != Failure.Code.CONFLICT || attempt == MAX_PLANS) {
+                    throw e;
+                }
+                world.count("recovery.plans-outdated");
             }
-            Findings shown = look();
-            if (shown.lost().stream()
-                    .noneMatch(range ->
-                            range.kind() == RangeKind.GROUND && range.copies().isEmpty())) {
-                throw e;
-            }
-            return carryOut(shown).await();
         }
     }
 
+    /** With {@code acceptLoss}, it first waits for a look, and agrees to whatever that shows. */
     public Run begin(boolean acceptLoss) {
-        return new Run(acceptLoss, null);
+        return acceptLoss ? carryOut(look()) : new Run(null);
     }
 
     /** Accepts the loss that a look has shown, and no other. */
     public Run carryOut(Findings shown) {
-        return new Run(true, shown.plan());
+        return new Run(shown.plan());
     }
 }

@@ -30,6 +30,9 @@ public final class SimDisk implements Disk {
         public long readNanos;
         /** No checkpoint is written while this is set, though the log is. */
         public boolean checkpointsHang;
+
+        /** Of all the rows that have been staged on it. */
+        public long stagedBytes;
         /** Added to the time that each checkpoint takes. */
         public long checkpointNanos;
         /** How many rows make a block. */
@@ -201,6 +204,7 @@ public final class SimDisk implements Disk {
         return new Stage() {
             @Override
             public void add(Changes rows, Runnable written, Runnable full) {
+                drive.stagedBytes += rows.bytes();
                 staged.addAll(rows);
                 answer(duration() / 4, written, full);
             }

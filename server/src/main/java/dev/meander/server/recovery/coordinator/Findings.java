@@ -9,7 +9,7 @@ import java.util.List;
  * What a recovery found and, if it was allowed to, did.
  *
  * @param lost the ranges that had no majority, in key order
- * @param plan stands for what would be lost, so that a run can be held to that; empty if no range is lost
+ * @param plan stands for what would be lost, so that a run can be held to that; empty if there is nothing to do
  * @param restored whether ranges would come from restored disks, and whether those fit together
  * @param givenUp the names of the servers whose disks must never serve again
  * @param unreadable the set-aside folders that could not be read, each with its server and the reason
@@ -18,6 +18,8 @@ import java.util.List;
  *     that are lost or out of service
  * @param setBack the items of which a home or a note knew a newer version than any copy left
  * @param gone the items that a home knew, and of which no copy is left
+ * @param unsure the items that may have been deleted as well as lost, or of which only a replaced copy had an older row
+ * @param unsureFiles the files that have such rows, also those of interrupted runs
  */
 public record Findings(
         List<LostRange> lost,
@@ -28,7 +30,9 @@ public record Findings(
         boolean unfinished,
         long disagreements,
         Items setBack,
-        Items gone) {
+        Items gone,
+        Items unsure,
+        List<String> unsureFiles) {
 
     /**
      * The keys that one new range gets.

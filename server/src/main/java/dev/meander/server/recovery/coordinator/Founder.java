@@ -102,12 +102,24 @@ final class Founder {
         discard.getRevivedList().forEach(session.map::learn);
         // First, since founding a range may delete a replica that is to lend.
         return lending.run()
+                .thenCompose(_ -> session.each(ground.keySet(), node -> stageOn(node, ground.get(node), lending)))
                 // If this is interrupted, the next run must still find the old homes to ask about the ground's items.
                 .thenCompose(_ -> session.each(ground.keySet(), node -> reviveOn(node, ground.get(node))))
                 .thenCompose(_ -> session.each(others.keySet(), node -> reviveOn(node, others.get(node))))
                 .thenCompose(_ -> session.each(
                         census.answers().keySet(),
                         node -> session.ask(node, RecoveryRequest.newBuilder().setDiscard(discard))));
+    }
+
+    /** Those that borrow are written to their servers' disks before any range is founded. */
+    private CompletableFuture<Void> stageOn(long node, Collection<Revive.Builder> requests, Lending lending) {
+        return session.inTurn(
+                requests.stream()
+                        .filter(request -> lending.borrows(request.getSource()))
+                        .iterator(),
+                request -> session.ask(
+                        node,
+                        RecoveryRequest.newBuilder().setRevive(request.clone().setStageOnly(true))));
     }
 
     /** Replicas go first, since another range that is founded here deletes those that it overlaps. */

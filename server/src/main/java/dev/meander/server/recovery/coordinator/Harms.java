@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * The items that are set back or given up. Mending erases the evidence of that, so the servers save these lists first, and
+ * The items that are set back, given up or in doubt. Mending erases the evidence of that, so the servers save these lists first, and
  * keep them until a run has shown them to the operator. A run that follows an interrupted one adds to them.
  */
 final class Harms {
@@ -26,6 +26,8 @@ final class Harms {
     private final Function<Losses, CompletableFuture<Void>> store;
     private final Tally setBack = new Tally();
     private final Tally gone = new Tally();
+    private final Tally unsure = new Tally();
+    private final Set<String> files = new LinkedHashSet<>();
     private final SpanSet badBlocks = new SpanSet();
     private boolean inherited;
     private long cluster;
@@ -46,10 +48,12 @@ final class Harms {
      */
     void inherit(long cluster, Losses saved, boolean sameLoss) {
         this.cluster = cluster;
-        inherited = saved.getSetBack().getCount() + saved.getGone().getCount() > 0;
         serial = saved.getSerial();
         setBack.inherit(saved.getSetBack());
         gone.inherit(saved.getGone());
+        unsure.inherit(saved.getUnsure());
+        files.addAll(saved.getFilesList());
+        inherited = hasItems();
         saved.getDamagedList().forEach(keys -> badBlocks.add(Wire.span(keys)));
         if (sameLoss && saved.hasCountedTo()) {
             counted = Wire.key(saved.getCountedTo());
@@ -61,9 +65,22 @@ final class Harms {
     }
 
     void add(ItemName name, Verdict.Harm harm) {
-        if (harm != Verdict.Harm.NONE) {
-            changed |= (harm == Verdict.Harm.LOST ? gone : setBack).add(name);
-        }
+        changed |= switch (harm) {
+            case NONE -> false;
+            case SET_BACK -> setBack.add(name);
+            // The file has a copy of it.
+            case LOST -> !unsure.names.contains(name) && gone.add(name);
+            case UNSURE -> unsure.add(name);
+        };
+    }
+
+    /** Where the rows of some unsure items are. */
+    void addFile(String file) {
+        changed |= files.add(file);
+    }
+
+    private boolean hasItems() {
+        return setBack.count + gone.count + unsure.count > 0;
     }
 
     /** Of a best copy. No survey shows it once its range has been founded, and other ranges may still be lost then. */
@@ -83,8 +100,12 @@ final class Harms {
             return completedFuture(null);
         }
         changed = false;
-        return send(Losses.newBuilder()
-                .setSetBack(setBack.toSave())
+        Losses.Builder losses = Losses.newBuilder();
+        // A server of 0.4.0 would refuse the whole request for these.
+        if (unsure.count > 0) {
+            losses.setUnsure(unsure.toSave()).addAllFiles(files);
+        }
+        return send(losses.setSetBack(setBack.toSave())
                 .setGone(gone.toSave())
                 .addAllDamaged(Lists.transform(badBlocks.spans(), Wire::of))
                 .setCountedTo(Wire.of(Key.max(counted, end))));
@@ -92,9 +113,7 @@ final class Harms {
 
     /** Once they have been shown. */
     CompletableFuture<Void> forget() {
-        return setBack.count + gone.count == 0 && badBlocks.isEmpty()
-                ? completedFuture(null)
-                : send(Losses.newBuilder());
+        return !hasItems() && badBlocks.isEmpty() ? completedFuture(null) : send(Losses.newBuilder());
     }
 
     private CompletableFuture<Void> send(Losses.Builder losses) {
@@ -107,6 +126,14 @@ final class Harms {
 
     Findings.Items gone() {
         return gone.items();
+    }
+
+    Findings.Items unsure() {
+        return unsure.items();
+    }
+
+    List<String> files() {
+        return List.copyOf(files);
     }
 
     private final class Tally {

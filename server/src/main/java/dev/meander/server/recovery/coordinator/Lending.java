@@ -2,7 +2,8 @@ package dev.meander.server.recovery.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -10,40 +11,51 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.server.range.Remnants;
+import dev.meander.server.recovery.Loans;
 import dev.meander.wire.Change;
 import dev.meander.wire.Copy;
 import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RecoveryRequest.Lend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Makes up for the bad blocks of the best copies, before their servers found the ground. Other copies lend their items.
- * The homes would remove those that have been deleted, but they may be lost too. So every copy that can tell is asked
- * here, about the lent items and the best copy's own. Outside the blocks only {@link Spares} are lent. All goes into the
- * first state of the new ranges, so an interruption loses none of it.
+ * Saves what only the other copies have, before the ground is founded from the best ones.
+ *
+ * <p>At the keys of a bad block, other copies lend their items. The homes would remove those that have been deleted, but
+ * they may be lost too. So every copy that can tell is asked here, about the lent items and the best copy's own. Outside
+ * the blocks only {@link Spares} are lent. All goes into the first state of the new ranges, and the spares that are in
+ * doubt go to the {@link UnsureFile} before that, so an interruption loses none of it.
  */
 final class Lending {
     private final Session session;
     private final Plan plan;
     private final Harms harms;
+    private final UnsureFile file;
     private final long batchBytes;
+    private final Set<Copy> borrowers = new HashSet<>();
+
+    /** The highest version that is lent of each item, for the range that is being dealt with. */
+    private final Map<ByteString, Long> lent = new HashMap<>();
+
     private Spares spares;
 
     /** @param batchBytes how much memory the spares that are traced at a time may take */
-    Lending(Session session, Plan plan, Harms harms, long batchBytes) {
+    Lending(Session session, Plan plan, Harms harms, UnsureFile file, long batchBytes) {
         this.session = session;
         this.plan = plan;
         this.harms = harms;
+        this.file = file;
         this.batchBytes = batchBytes;
         this.spares = new Spares(batchBytes);
     }
@@ -51,11 +63,28 @@ final class Lending {
     /** One at a time, since each question has a server rebuild a range. */
     CompletableFuture<Void> run() {
         plan.loans().forEach(loan -> harms.addBadBlock(loan.span()));
-        return session.inTurn(plan.loans().iterator(), this::lend)
-                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::lendPatched))
-                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::findSpares))
-                .thenCompose(_ -> lendSpares())
+        Iterator<Plan.Revival> ground = plan.revivals().stream()
+                .filter(revival -> Span.GROUND.overlaps(revival.span())
+                        && !revival.copies().isEmpty())
+                .iterator();
+        return session.inTurn(ground, this::lend)
+                .thenCompose(_ -> settleSpares())
                 .thenCompose(_ -> harms.save(Key.FIRST_HOME));
+    }
+
+    /** Once it has run: whether a range that is founded from this copy reads from others. */
+    boolean borrows(Copy best) {
+        return borrowers.contains(best);
+    }
+
+    private CompletableFuture<Void> lend(Plan.Revival revival) {
+        lent.clear();
+        Iterator<Plan.Loan> loans = plan.loans().stream()
+                .filter(loan -> revival.span().overlaps(loan.span()))
+                .iterator();
+        return session.inTurn(loans, this::lend)
+                .thenCompose(_ -> lendPatched(revival))
+                .thenCompose(_ -> findSpares(revival));
     }
 
     /** A small block can lie between nearly all keys, so only what the best copy lacks is lent. */
@@ -64,16 +93,15 @@ final class Lending {
             return completedFuture(null);
         }
         Map<Place, Long> held = new HashMap<>();
-        return eachPage(loan.best(), loan.span(), List.of(), items -> {
+        return list(loan.best(), loan.span(), items -> {
                     items.forEach(item -> held.put(keyOf(item), item.getVersion()));
                     return prune(loan, items);
                 })
                 .thenCompose(_ -> session.inTurn(
                         loan.lenders().iterator(),
-                        lender -> eachPage(
+                        lender -> list(
                                 lender,
                                 loan.span(),
-                                List.of(),
                                 items -> lend(
                                         loan,
                                         lender,
@@ -82,105 +110,90 @@ final class Lending {
                                                 .toList()))));
     }
 
-    private CompletableFuture<Void> lend(Plan.Loan loan, Copy lender, List<Change> lacking) {
+    private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
         return gone(loan, lender, lacking)
-                .thenCompose(gone -> borrow(
-                        lender,
-                        loan.span(),
-                        lacking.stream()
-                                .map(Lending::placeOf)
-                                .filter(item -> !gone.contains(item))
-                                .toList(),
-                        items -> give(loan.best(), items)));
+                .thenCompose(gone -> lend(
+                        new Spares.Source(lender, loan.span(), loan.best()),
+                        lacking.stream().filter(item -> !gone.contains(item)).toList()));
+    }
+
+    private CompletableFuture<?> lend(Spares.Source source, List<Place> items) {
+        items.forEach(item -> lent.merge(item.getName(), item.getVersion(), Math::max));
+        return give(source, Lend.newBuilder().addAllItems(items));
     }
 
     /** The block may have held what removed an older row of the best copy, which then shows again. */
-    private CompletableFuture<?> prune(Plan.Loan loan, List<Change> items) {
+    private CompletableFuture<?> prune(Plan.Loan loan, List<Place> items) {
         return gone(loan, loan.best(), items)
                 .thenCompose(gone -> give(
-                        loan.best(),
-                        items.stream()
-                                .filter(item -> gone.contains(placeOf(item)))
-                                .map(item -> item.toBuilder().setDeleted(true).build())
-                                .toList()));
+                        new Spares.Source(loan.best(), loan.span(), loan.best()),
+                        Lend.newBuilder()
+                                .addAllGone(
+                                        items.stream().filter(gone::contains).toList())));
     }
 
     /** A patch in the best copy's log may take an item from a bad block to any key, and another copy have taken it. */
     private CompletableFuture<Void> lendPatched(Plan.Revival revival) {
-        List<Copy> copies = revival.copies();
-        if (copies.isEmpty() || copies.getFirst().getPatchesCount() == 0) {
-            return completedFuture(null);
-        }
-        Copy best = copies.getFirst();
-        return eachLender(
-                revival, (lender, span) -> eachPage(lender, span, best.getPatchesList(), items -> give(best, items)));
+        Set<Long> patches = Set.copyOf(revival.copies().getFirst().getPatchesList());
+        return session.inTurn(
+                otherCopies(revival).filter(_ -> !patches.isEmpty()).iterator(),
+                source -> list(
+                        source.lender(),
+                        source.span(),
+                        items -> lend(
+                                source,
+                                items.stream()
+                                        .filter(item -> patches.contains(item.getVersion()))
+                                        .toList())));
     }
 
     private CompletableFuture<Void> findSpares(Plan.Revival revival) {
-        List<Copy> copies = revival.copies();
-        if (harms.badBlocks().isEmpty()
-                || !Span.GROUND.overlaps(revival.span())
-                || copies.stream()
-                        .allMatch(
-                                copy -> copy.getLastIndex() == copies.getFirst().getLastIndex())) {
+        List<Spares.Source> sources =
+                otherCopies(revival).filter(this::mayHaveSpares).toList();
+        if (sources.isEmpty()) {
             return completedFuture(null);
         }
-        Map<ByteString, Long> held = new HashMap<>();
-        return eachPage(copies.getFirst(), revival.span(), List.of(), items -> {
-                    items.forEach(item -> held.merge(item.getName(), item.getVersion(), Math::max));
+        Map<ByteString, Long> seen = new HashMap<>();
+        return list(revival.copies().getFirst(), revival.span(), items -> {
+                    items.forEach(item -> seen.merge(item.getName(), item.getVersion(), Math::max));
                     return completedFuture(null);
                 })
-                .thenCompose(_ -> eachLender(
-                        revival,
-                        (lender, span) -> eachPage(
-                                lender,
-                                span,
-                                List.of(),
-                                items -> addSpares(
-                                        items.stream()
-                                                .filter(item ->
-                                                        item.getVersion() > held.getOrDefault(item.getName(), 0L))
-                                                .iterator(),
-                                        new Spares.Source(lender, span, copies.getFirst())))));
+                .thenCompose(_ -> session.inTurn(
+                        sources.iterator(),
+                        source -> list(
+                                source.lender(), source.span(), items -> addSpares(items.iterator(), source, seen))));
     }
 
-    private CompletableFuture<Void> addSpares(Iterator<Change> items, Spares.Source source) {
+    /** Nothing replaces a set-aside folder, and the comparison searches it for items that it misses. A bad block can hide that. */
+    private boolean mayHaveSpares(Spares.Source source) {
+        Copy copy = source.lender();
+        Copy best = source.best();
+        boolean sameLog = copy.getRange().getId() == best.getRange().getId()
+                && copy.getLastTerm() == best.getLastTerm()
+                && copy.getLastIndex() == best.getLastIndex();
+        boolean replaced = copy.getFolder().isEmpty() || Remnants.isName(copy.getFolder());
+        return !sameLog && (replaced || !harms.badBlocks().isEmpty());
+    }
+
+    /** @param seen the highest version of each item in the better copies */
+    private CompletableFuture<Void> addSpares(Iterator<Place> items, Spares.Source source, Map<ByteString, Long> seen) {
         while (items.hasNext()) {
-            spares.add(placeOf(items.next()), source);
+            Place item = items.next();
+            if (item.getVersion() > seen.getOrDefault(item.getName(), 0L)) {
+                seen.put(item.getName(), item.getVersion());
+                spares.add(item, source, lent.getOrDefault(item.getName(), 0L) >= item.getVersion());
+            }
             if (spares.isFull()) {
-                return lendSpares().thenComposeAsync(_ -> addSpares(items, source), session.loop);
+                return settleSpares().thenComposeAsync(_ -> addSpares(items, source, seen), session.loop);
             }
         }
         return completedFuture(null);
     }
 
-    private CompletableFuture<Void> lendSpares() {
+    /** Traces the batch. Those that have moved into a bad block are lent, and those in doubt are saved. */
+    private CompletableFuture<Void> settleSpares() {
         Spares batch = spares;
         spares = new Spares(batchBytes);
-        return new Tracing(session, plan, batch).run().thenCompose(_ -> {
-            Map<Spares.Source, List<Place>> bySource = new LinkedHashMap<>();
-            needed(batch)
-                    .forEach(spare -> bySource.computeIfAbsent(spare.source, _ -> new ArrayList<>())
-                            .add(spare.place));
-            return session.inTurn(bySource.entrySet().iterator(), entry -> {
-                Spares.Source source = entry.getKey();
-                return borrow(
-                        source.lender(),
-                        source.span(),
-                        entry.getValue(),
-                        items -> give(
-                                source.best(),
-                                Lists.transform(
-                                        items,
-                                        item -> item.toBuilder()
-                                                .setOrigin(item.getCell())
-                                                .build())));
-            });
-        });
-    }
-
-    /** Also lists the harm that no home will be left to tell the comparison of. */
-    private List<Spares.Spare> needed(Spares batch) {
         Set<Long> patches = new HashSet<>();
         SpanSet emptyHomes = new SpanSet();
         for (Plan.Revival revival : plan.revivals()) {
@@ -190,55 +203,65 @@ final class Lending {
                 patches.addAll(revival.copies().getFirst().getPatchesList());
             }
         }
-        SpanSet badBlocks = harms.badBlocks();
-        List<Spares.Spare> needed = new ArrayList<>();
-        for (Spares.Spare spare : batch.all()) {
-            if (spare.leadsTo(badBlocks, patches)) {
-                needed.add(spare);
-                if (emptyHomes.contains(spare.name().homeKey())) {
-                    harms.add(spare.name(), Verdict.Harm.SET_BACK);
-                }
-            } else if (spare.isUntraced()
-                    && !badBlocks.contains(spare.key())
-                    && !patches.contains(spare.place.getVersion())) {
-                // No loan has taken it. Far more of those have been deleted than have moved into the block.
-                harms.add(spare.name(), Verdict.Harm.LOST);
+        ListMultimap<Spares.Source, Place> needed = LinkedListMultimap.create();
+        ListMultimap<Spares.Source, Place> unsure = LinkedListMultimap.create();
+        return new Tracing(session, plan, batch)
+                .run()
+                .thenCompose(_ -> {
+                    for (Spares.Spare spare : batch.all()) {
+                        if (spare.leadsTo(harms.badBlocks(), patches)) {
+                            needed.put(spare.source, spare.place);
+                            // No home will be left to tell the comparison of this.
+                            if (emptyHomes.contains(spare.name().homeKey())) {
+                                harms.add(spare.name(), Verdict.Harm.SET_BACK);
+                            }
+                        } else if (!spare.lent && !spare.isObsolete()) {
+                            unsure.put(spare.source, spare.place);
+                        }
+                    }
+                    return session.inTurn(
+                            needed.keySet().iterator(),
+                            source -> give(
+                                    source, Lend.newBuilder().setSpares(true).addAllItems(needed.get(source))));
+                })
+                .thenCompose(
+                        _ -> session.inTurn(unsure.keySet().iterator(), source -> save(source, unsure.get(source))));
+    }
+
+    private CompletableFuture<Void> save(Spares.Source source, List<Place> unsure) {
+        // Other items may share their versions.
+        Set<Place> wanted = Set.copyOf(unsure);
+        List<Long> versions = unsure.stream().map(Place::getVersion).toList();
+        return eachPage(source.lender(), source.span(), versions, page -> {
+            List<Change> rows = page.stream()
+                    .filter(row -> wanted.contains(Loans.placeOf(row)))
+                    .toList();
+            if (!rows.isEmpty()) {
+                harms.addFile(file.append(rows));
+                rows.forEach(row -> harms.add(ItemName.of(row.getName()), Verdict.Harm.UNSURE));
             }
-        }
-        return needed;
+            return completedFuture(null);
+        });
     }
 
-    /** A copy from before an earlier recovery may hold what has been deleted since. */
-    private CompletableFuture<Void> eachLender(
-            Plan.Revival revival, BiFunction<Copy, Span, CompletableFuture<?>> work) {
-        long epoch = Ids.epochOf(revival.copies().getFirst().getGeneration());
-        return session.inTurn(
-                revival.copies().stream()
-                        .skip(1)
-                        .filter(copy -> Ids.epochOf(copy.getGeneration()) == epoch)
-                        .iterator(),
-                lender -> session.inTurn(
-                        lender.getPartsList().stream()
-                                .map(Wire::span)
-                                .filter(revival.span()::overlaps)
-                                .map(revival.span()::intersect)
-                                .iterator(),
-                        span -> work.apply(lender, span)));
+    /** Not those from before an earlier recovery, which may hold what has been deleted since. */
+    private static Stream<Spares.Source> otherCopies(Plan.Revival revival) {
+        Copy best = revival.copies().getFirst();
+        return revival.copies().stream()
+                .skip(1)
+                .filter(copy -> Ids.epochOf(copy.getGeneration()) == Ids.epochOf(best.getGeneration()))
+                .flatMap(copy -> copy.getPartsList().stream()
+                        .map(Wire::span)
+                        .filter(revival.span()::overlaps)
+                        .map(part -> new Spares.Source(copy, part.intersect(revival.span()), best)));
     }
 
-    /** Gets the whole of items that have been listed. Others may share their versions. */
-    private CompletableFuture<Void> borrow(
-            Copy lender, Span span, List<Place> listed, Function<List<Change>, CompletableFuture<?>> take) {
-        Set<Place> wanted = Set.copyOf(listed);
-        return listed.isEmpty()
-                ? completedFuture(null)
-                : eachPage(
-                        lender,
-                        span,
-                        Lists.transform(listed, Place::getVersion),
-                        items -> take.apply(items.stream()
-                                .filter(item -> wanted.contains(placeOf(item)))
-                                .toList()));
+    private CompletableFuture<Void> list(Copy source, Span span, Function<List<Place>, CompletableFuture<?>> take) {
+        return eachPage(
+                source,
+                span,
+                List.of(),
+                items -> take.apply(items.stream().map(Loans::placeOf).toList()));
     }
 
     private CompletableFuture<Void> eachPage(
@@ -255,14 +278,16 @@ final class Lending {
         });
     }
 
-    private CompletableFuture<?> give(Copy best, List<Change> items) {
-        RecoveryRequest.Builder lend = RecoveryRequest.newBuilder();
-        lend.getLendBuilder().addAllSteps(items);
-        return items.isEmpty() ? completedFuture(null) : session.ask(best.getNode(), lend);
+    private CompletableFuture<?> give(Spares.Source source, Lend.Builder lend) {
+        if (lend.getItemsCount() + lend.getGoneCount() == 0) {
+            return completedFuture(null);
+        }
+        borrowers.add(source.best());
+        lend.setLender(source.lender()).setSpan(Wire.of(source.span()));
+        return session.ask(source.best().getNode(), RecoveryRequest.newBuilder().setLend(lend));
     }
 
-    private CompletableFuture<Set<Place>> gone(Plan.Loan loan, Copy source, List<Change> items) {
-        List<Place> places = items.stream().map(Lending::placeOf).toList();
+    private CompletableFuture<Set<Place>> gone(Plan.Loan loan, Copy source, List<Place> places) {
         List<RecoveryRequest.Deny.Builder> questions = new ArrayList<>();
         for (Copy home : plan.damagedHomes()) {
             Span keys = Wire.span(home.getRange());
@@ -291,14 +316,7 @@ final class Lending {
                 .thenApply(_ -> gone);
     }
 
-    private static Place keyOf(Change item) {
-        return Place.newBuilder()
-                .setName(item.getName())
-                .setCell(item.getCell())
-                .build();
-    }
-
-    private static Place placeOf(Change item) {
-        return keyOf(item).toBuilder().setVersion(item.getVersion()).build();
+    private static Place keyOf(Place item) {
+        return Loans.at(item.getName(), item.getCell());
     }
 }

@@ -7,7 +7,6 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.wire.Change;
-import dev.meander.wire.Failure;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.StepReply;
 import java.util.ArrayDeque;
@@ -25,9 +24,6 @@ import java.util.concurrent.CompletableFuture;
  * pending, so the home repeats it after its release, as a new leader would, and that changes nothing.
  */
 final class PendingWrites {
-    /** The cluster version that a build must have to serve this. It logs nothing that older ones lack. */
-    static final int SINCE_BUILD = 2;
-
     /** @param change as its home has it */
     private record Step(Change change, Change next, Key key) {
         Step(Change change, Change next) {
@@ -83,9 +79,6 @@ final class PendingWrites {
     /** Removes the steps that the range has taken, which are the first, and gives those that must come after them. */
     private static ArrayDeque<Step> follow(
             ArrayDeque<Step> steps, StepReply reply, RecoveryRequest.Pending.Builder refused) {
-        if (reply.getResultsCount() == 0) {
-            throw new RecoveryException(Failure.Code.UNAVAILABLE, "a server of an older release has started meanwhile");
-        }
         List<Step> following = new ArrayList<>();
         Iterator<Change> forwards = reply.getForwardsList().iterator();
         for (StepReply.Result result : reply.getResultsList()) {

@@ -209,7 +209,8 @@ final class Reconciler {
             }
             departures.addAll(verdict.departures());
             Optional.ofNullable(verdict.row()).ifPresent(rows::add);
-            report.mended(ItemName.of(suspect.name()), harm);
+            boolean unsure = harm == Verdict.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
+            report.mended(ItemName.of(suspect.name()), unsure ? Verdict.Harm.UNSURE : harm);
         }
         return report.harms
                 .save(counted)
@@ -300,14 +301,28 @@ final class Reconciler {
      * later note or erased a later drop. So it was deleted there, unless a bad block has taken its row or its next note.
      */
     private boolean isOutlived(List<Evidence> evidence, ToLongFunction<Key> floorAt) {
+        Key key = destination(evidence);
+        return key != null
+                && floorAt.applyAsLong(key)
+                        >= Collections.max(evidence, EvidenceOrder.BY_AGE).getVersion()
+                && !mayBeDeletedInBadBlock(evidence);
+    }
+
+    /** Whether only notes are left of the item, and a bad block may have taken its row or the note of its delete. */
+    private boolean mayBeDeletedInBadBlock(List<Evidence> evidence) {
+        Key key = destination(evidence);
+        return key != null
+                && (badBlocks.contains(key)
+                        || badBlocks.contains(
+                                requireNonNull(session.map.route(key)).span().start()));
+    }
+
+    /** Where the last note leads, if nothing but notes of moves is left of the item. */
+    private static @Nullable Key destination(List<Evidence> evidence) {
         Evidence last = Collections.max(evidence, EvidenceOrder.BY_AGE);
-        // 0.3.0 does not say where a note leads.
-        if (last.getCell() == 0 || !evidence.stream().allMatch(each -> each.getKind() == Evidence.Kind.MOVED)) {
-            return false;
-        }
-        Key key = ItemName.of(last.getName()).groundKey(last.getCell());
-        Key notes = requireNonNull(session.map.route(key)).span().start();
-        return floorAt.applyAsLong(key) >= last.getVersion() && !badBlocks.contains(key) && !badBlocks.contains(notes);
+        return evidence.stream().allMatch(each -> each.getKind() == Evidence.Kind.MOVED)
+                ? ItemName.of(last.getName()).groundKey(last.getCell())
+                : null;
     }
 
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */

@@ -21,7 +21,6 @@ import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeMend;
-import dev.meander.wire.Look;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeHint;
@@ -64,7 +63,7 @@ public final class Recovery {
     private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
-    private final Looks looks;
+    private final UnsureFile unsure;
     private final GivenUpDisks givenUp;
 
     /**
@@ -78,70 +77,58 @@ public final class Recovery {
             List<String> seeds,
             long cluster,
             long passBytes,
-            Looks.Store store,
+            UnsureFile unsure,
             Consumer<String> progress) {
         this.session = new Session(loop, network);
         this.surveys = new Census.Taker(session, seeds, cluster);
         this.passBytes = passBytes;
         this.progress = progress;
         this.report = new Report(session);
-        this.looks = new Looks(session, store);
+        this.unsure = unsure;
         this.givenUp = new GivenUpDisks(session);
     }
 
     /**
-     * Call once, from any thread. Without {@code acceptLoss} it changes nothing. Fails with {@link RecoveryException}, whose
+     * Call once, from any thread. Without a plan it changes nothing. Fails with {@link RecoveryException}, whose
      * code is {@code CONFLICT} if more would be lost than the operator has agreed to.
      *
-     * @param plan from the {@link Findings} that the operator has read; without it the last look counts
+     * @param plan the code from the {@link Findings} that the operator has read, and agrees to
      * @param salvage whether it may use restored disks that do not fit together: see {@link RestoredDisks}
      * @param show tells the operator. Until it has returned, the servers keep the lists of harmed items for the next run.
      */
-    public CompletableFuture<Findings> start(
-            boolean acceptLoss, @Nullable String plan, boolean salvage, Consumer<Findings> show) {
+    public CompletableFuture<Findings> start(@Nullable String plan, boolean salvage, Consumer<Findings> show) {
         return completedFuture(null)
                 .thenComposeAsync(_ -> surveys.resolveSeeds(), session.loop)
                 .thenCompose(_ -> examine())
                 .thenCompose(state -> {
                     report.restored = RestoredDisks.of(state.census, state.plan);
-                    if (acceptLoss && !salvage) {
+                    if (plan != null && !salvage) {
                         report.restored.requireFit();
                     }
-                    return acceptLoss ? carryOut(state, plan) : look(state);
+                    return consentTo(state)
+                            .thenCompose(consent -> plan == null ? audit(state) : repair(state, consent, plan));
                 })
                 .thenRun(() -> show.accept(report.findings()))
-                .thenCompose(_ -> acceptLoss ? report.harms.forget() : completedFuture(null))
+                .thenCompose(_ -> plan != null ? report.harms.forget() : completedFuture(null))
                 .thenApply(_ -> report.findings())
                 .whenComplete((_, _) -> session.close());
     }
 
     private record State(Census census, Plan plan) {}
 
-    private CompletableFuture<Void> look(State state) {
-        if (isResumed(state)) {
-            return surveys.take(held())
-                    .thenCompose(census -> looks.keep(census, Consent.termsOfRest(session, census, progress)));
-        }
-        return audit(state)
-                .thenCompose(_ -> looks.keep(
-                        state.census,
-                        report.needsRepair() ? Consent.termsOf(state.census, state.plan) : Look.getDefaultInstance()));
-    }
-
-    /** The look holds until a run has finished, since one that stops may have stopped for the best copy. */
-    private CompletableFuture<Void> carryOut(State state, @Nullable String code) {
-        boolean resumed = isResumed(state);
-        List<Look> shown = code == null || resumed ? looks.recall(state.census) : List.of();
-        Consent consent = new Consent(session, surveys, code, shown);
-        return (resumed
-                        ? consent.requireSources(held()).thenCompose(_ -> repair(state, consent))
-                        : repair(state, consent))
-                .thenCompose(_ -> looks.keep(state.census, Look.getDefaultInstance()));
-    }
-
-    /** Whether an interrupted run has left only the comparison, for which there is no plan. */
-    private boolean isResumed(State state) {
-        return state.plan.lost().isEmpty() && !held().isEmpty();
+    private CompletableFuture<Consent> consentTo(State state) {
+        CompletableFuture<Set<Long>> away = session.revived().isEmpty()
+                ? completedFuture(Set.of())
+                : surveys.take(session.revived()).thenApply(census -> Consent.formerDisksAway(session, census));
+        return away.thenApply(disks -> {
+            if (!disks.isEmpty()) {
+                progress.accept("No answer from " + Consent.names(session, disks)
+                        + " with a disk of the lost ranges. A recovery gives up the items that only such a disk has");
+            }
+            Consent consent = new Consent(session, surveys, state.census, state.plan, disks);
+            report.code = consent.code();
+            return consent;
+        });
     }
 
     private CompletableFuture<State> examine() {
@@ -167,7 +154,11 @@ public final class Recovery {
                             || census.answers().containsKey(Ids.nodeOf(range.getJoining())))
                     .forEach(range -> leaderless.remove(Wire.span(range)));
             if (leaderless.isEmpty()) {
-                return completedFuture(new State(census, Plan.of(census, session.map, leaderless)));
+                Plan plan = Plan.of(census, session.map, leaderless);
+                // A range that has a leader and a sealed replica is founded anew too.
+                return plan.lost().isEmpty()
+                        ? completedFuture(new State(census, plan))
+                        : plan(plan.lost(), session.loop.nanos());
             }
             return last
                     ? plan(leaderless, session.loop.nanos())
@@ -211,19 +202,25 @@ public final class Recovery {
                 : completedFuture(null);
     }
 
-    private CompletableFuture<Void> repair(State state, Consent consent) {
+    private CompletableFuture<Void> repair(State state, Consent consent, String code) {
         if (state.plan.lost().isEmpty()) {
             return audit(state)
+                    .thenRun(() -> {
+                        if (report.needsRepair()) {
+                            consent.requireCode(code);
+                        }
+                    })
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> report.needsRepair()
                             ? takeOver(state.census).thenCompose(_ -> mend(state))
                             : completedFuture(null))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
         }
+        consent.requireCode(code);
         return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             Founder founder = new Founder(session, fenced.census);
-            return founder.revive(fenced.plan, new Lending(session, fenced.plan, report.harms, passBytes / 4))
+            return founder.revive(fenced.plan, new Lending(session, fenced.plan, report.harms, unsure, passBytes / 4))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
@@ -242,10 +239,7 @@ public final class Recovery {
                 Sets.intersection(state.plan.givenUp(), census.answers().keySet());
         return session.each(Sets.difference(state.plan.givenUp(), stale), node -> requireOutOfReach(node, census))
                 .thenCompose(_ -> {
-                    consent.require(census, state.plan);
-                    return consent.holdReruns(census, state.plan, looks);
-                })
-                .thenCompose(_ -> {
+                    consent.requireNoMore(census, state.plan);
                     progress.accept("Fencing the replicas of the lost ranges");
                     Fence.Builder fence = fenceFor(state);
                     return session.each(census.answers().entrySet(), answer -> {
@@ -273,7 +267,7 @@ public final class Recovery {
             if (!stands(fenced, next)) {
                 return fence(next, consent);
             }
-            consent.require(next.census, next.plan);
+            consent.requireNoMore(next.census, next.plan);
             long remainingNanos = givenUp.remainingNanos(next.census);
             if (remainingNanos > 0) {
                 progress.accept("Waiting " + Math.ceilDiv(remainingNanos, Session.SECOND)
@@ -349,7 +343,7 @@ public final class Recovery {
                 .forEach(answer -> session.map.learn(
                         answer.getSelf().toBuilder().setRevision(1).build()));
         return Fence.newBuilder()
-                .setVersion(surveys.version() > 1 ? surveys.version() : 0)
+                .setVersion(surveys.version())
                 .setCluster(state.census.cluster())
                 .addAllServers(session.map.servers())
                 .addAllSpans(Lists.transform(state.plan.lost().spans(), Wire::of));
@@ -442,9 +436,7 @@ public final class Recovery {
                                     .setMend(HomeMend.newBuilder().setMark(mark)));
                 })
                 .thenCompose(_ -> leasesOver)
-                .thenCompose(_ -> state.census.allKnow(PendingWrites.SINCE_BUILD)
-                        ? reconciler.finishPending()
-                        : completedFuture(null))
+                .thenCompose(_ -> reconciler.finishPending())
                 .thenCompose(_ -> hold(ground, false))
                 .thenCompose(_ -> hold(List.of(Span.HOMES), false));
     }

@@ -8,7 +8,7 @@ public final class RecoveryException extends RuntimeException {
 
     private final Failure.Code code;
 
-    RecoveryException(Failure.Code code, String message) {
+    public RecoveryException(Failure.Code code, String message) {
         super(message);
         this.code = code;
     }

@@ -24,11 +24,13 @@ final class Report {
     /** By the run's first plan. Its fences change what the servers say of their disks. */
     RestoredDisks restored = RestoredDisks.NONE;
 
+    /** Of the run's first plan. */
+    String code = "";
+
     private final Session session;
     private final Set<String> givenUp = new TreeSet<>();
     private List<Findings.LostRange> lost = List.of();
     private List<String> unreadable = List.of();
-    private String code = "";
     private boolean unfinished;
     private long disagreements;
 
@@ -42,7 +44,6 @@ final class Report {
     void examined(Census census, Plan plan, boolean anyHeld) {
         Map<Long, Survey> servers = census.everyone();
         unfinished |= anyHeld;
-        code = code.isEmpty() && !plan.lost().isEmpty() ? Consent.codeOf(census, plan) : code;
         plan.givenUp().forEach(node -> givenUp.add(session.nameOf(node)));
         lost = plan.revivals().stream()
                 .map(revival -> describe(revival, census, servers))
@@ -70,14 +71,16 @@ final class Report {
     Findings findings() {
         return new Findings(
                 lost,
-                code,
+                needsRepair() || harms.hasInherited() ? code : "",
                 restored,
                 List.copyOf(givenUp),
                 unreadable,
                 unfinished || harms.hasInherited(),
                 disagreements,
                 harms.setBack(),
-                harms.gone());
+                harms.gone(),
+                harms.unsure(),
+                harms.files());
     }
 
     private static boolean hasReplica(@Nullable Survey server, Span span) {

@@ -97,6 +97,14 @@ final class Session {
                 .toList();
     }
 
+    /** The keys of the ranges that a recovery has founded, and not yet released. */
+    SpanSet revived() {
+        return new SpanSet(map.routes(Span.ALL).stream()
+                .filter(route -> route.range().getRevived())
+                .map(ClusterMap.Route::span)
+                .toList());
+    }
+
     String nameOf(long node) {
         Server server = map.server(node);
         return server == null ? "an unknown server" : server.getName();
@@ -205,7 +213,7 @@ final class Session {
                 });
     }
 
-    /** Gives each server something to save. One of 0.3.0 refuses that, and a failing one may miss it: the others have it. */
+    /** Gives each server something to save. A failing one may miss it: the others have it. */
     CompletableFuture<Void> leaveWith(Collection<Long> nodes, RecoveryRequest.Builder request) {
         return each(nodes, node -> call(node, message(request), 5 * SECOND));
     }

@@ -1,7 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
 import com.google.protobuf.ByteString;
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One batch of the items that a lagging copy has, and that the best copy of their range lacks. Each has moved or been
  * deleted since. One that has moved into a bad block has no other copy, and founding its range erases this one.
+ * So each is traced, and one that is neither lent nor proven obsolete goes to the {@link UnsureFile}.
  */
 final class Spares {
     /** What one takes in memory beyond the bytes of its name. */
@@ -38,13 +38,23 @@ final class Spares {
         final Place place;
         final Source source;
 
+        /** Whether a loan takes this row into the new range anyway. */
+        final boolean lent;
+
         /** The newest that its home and the best ground say of it. */
         private @Nullable Evidence trace;
 
         private boolean homeAnswered;
         private boolean homeUnsure;
 
-        private Spare(Place place, Source source) {
+        /** Its item was deleted since, or the same or a later row is safe. */
+        private boolean obsolete;
+
+        /** A home that has lost nothing has said where its item is. */
+        private boolean located;
+
+        private Spare(Place place, Source source, boolean lent) {
+            this.lent = lent;
             this.place = place;
             this.source = source;
         }
@@ -58,17 +68,23 @@ final class Spares {
         }
 
         /** Whether its home's last row is not known, and neither the item nor its delete has been found. */
-        boolean isSought() {
+        private boolean isSought() {
             return (homeUnsure || !homeAnswered)
                     && (trace == null || trace.getVersion() < place.getVersion() || leadsOn(trace));
         }
 
-        /** Whether there is not even a note of a move. Any row of its home is then out of date. */
+        /** Whether ground that still serves may know what has become of it. */
+        boolean needsSearch() {
+            return isSought() || !(obsolete || located || lent);
+        }
+
+        boolean isObsolete() {
+            return obsolete;
+        }
+
+        /** Whether nothing at all is known of it. */
         boolean isUntraced() {
-            return isSought()
-                    && (trace == null
-                            || trace.getKind() != Evidence.Kind.MOVED
-                            || trace.getVersion() <= place.getVersion());
+            return trace == null;
         }
 
         /** Whether its last known write has taken it to a bad block, or is a patch that may have started in one. */
@@ -82,8 +98,19 @@ final class Spares {
                     || (pending.hasPatch() && badBlocks.contains(name().groundKey(StepService.cellOf(pending))));
         }
 
-        Key key() {
-            return name().groundKey(place.getCell());
+        private boolean isMadeObsoleteBy(Evidence evidence) {
+            Change pending = evidence.getPending();
+            return switch (evidence.getKind()) {
+                case ITEM -> evidence.getVersion() >= place.getVersion();
+                case DELETED -> evidence.getVersion() > place.getVersion();
+                // A home that holds a whole item takes it to the ground. Its other pending changes may come to nothing.
+                case HOME ->
+                    evidence.getVersion() >= place.getVersion()
+                            && (evidence.hasPending()
+                                    ? pending.getArrive() && !pending.hasPatch() && !pending.hasCheck()
+                                    : evidence.getCell() == HomeRow.NOWHERE);
+                default -> false;
+            };
         }
 
         private static boolean leadsOn(Evidence trace) {
@@ -100,7 +127,7 @@ final class Spares {
         this.room = maxBytes;
     }
 
-    void add(Place item, Source source) {
+    void add(Place item, Source source, boolean lent) {
         room -= ITEM_BYTES + item.getName().size();
         sentBytes += item.getSerializedSize();
         // The name shares its bytes with the whole page that it came in.
@@ -109,7 +136,7 @@ final class Spares {
                 .build();
         byName.merge(
                 own.getName(),
-                new Spare(own, source),
+                new Spare(own, source, lent),
                 BinaryOperator.maxBy(Comparator.comparingLong(spare -> spare.place.getVersion())));
     }
 
@@ -135,8 +162,29 @@ final class Spares {
     /** Of any item. */
     void learn(Evidence evidence) {
         Spare spare = byName.get(evidence.getName());
-        if (spare != null && (spare.trace == null || EvidenceOrder.BY_AGE.compare(evidence, spare.trace) > 0)) {
+        if (spare == null) {
+            return;
+        }
+        spare.obsolete |= spare.isMadeObsoleteBy(evidence);
+        if (spare.trace == null || EvidenceOrder.BY_AGE.compare(evidence, spare.trace) > 0) {
             spare.trace = evidence.toBuilder().clearName().build();
+        }
+    }
+
+    /**
+     * Takes a row of a home that has lost nothing. No search of the ground can then add to what it says.
+     *
+     * @param sound the keys that have lost nothing
+     */
+    void learnFromSoundHome(Evidence row, SpanSet sound) {
+        Spare spare = byName.get(row.getName());
+        if (spare != null
+                && row.getKind() == Evidence.Kind.HOME
+                && !row.hasPending()
+                && row.getVersion() >= spare.place.getVersion()) {
+            spare.located = true;
+            spare.obsolete |= row.getCell() != HomeRow.NOWHERE
+                    && sound.contains(spare.name().groundKey(row.getCell()));
         }
     }
 }

@@ -1,8 +1,10 @@
 package dev.meander.server.recovery.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Wire;
@@ -11,6 +13,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -28,15 +31,39 @@ final class Tracing {
 
     CompletableFuture<Void> run() {
         return session.inTurn(lost(Span.HOMES).iterator(), this::askLostHome)
-                .thenCompose(_ -> session.inTurn(serving(Span.HOMES).iterator(), homes -> {
-                    within(homes).forEach(Spare::homeAnswered);
-                    return within(homes).isEmpty() ? completedFuture(null) : scan(homes);
-                }))
+                .thenCompose(_ -> session.inTurn(serving(Span.HOMES).iterator(), this::askServingHomes))
                 .thenCompose(_ -> session.inTurn(lost(Span.GROUND).iterator(), this::askLostGround))
                 // That is a read of most of a large cluster, so it is the last resort.
-                .thenCompose(_ -> spares.all().stream().anyMatch(Spare::isSought)
+                .thenCompose(_ -> spares.all().stream().anyMatch(Spare::needsSearch)
                         ? session.inTurn(serving(Span.GROUND).iterator(), this::scan)
                         : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> askServingHomes(Span homes) {
+        List<Spare> asked = within(homes);
+        if (asked.isEmpty()) {
+            return completedFuture(null);
+        }
+        // What an interrupted run has founded serves this one, and may lack anything.
+        SpanSet sound = new SpanSet(serving(Span.ALL));
+        session.revived().spans().forEach(sound::remove);
+        TreeMap<Key, Long> marks = new TreeMap<>();
+        return EvidenceScan.run(session, homes, () -> Span.HOMES, (start, page) -> {
+                    marks.put(start, page.getMark());
+                    page.getEvidenceList().forEach(spares::learn);
+                    if (sound.contains(start)) {
+                        page.getEvidenceList().forEach(row -> spares.learnFromSoundHome(row, sound));
+                    }
+                })
+                .thenRun(() -> asked.forEach(spare -> {
+                    spare.homeAnswered();
+                    // A home knows every version up to its mark.
+                    long mark = requireNonNull(marks.floorEntry(spare.name().homeKey()))
+                            .getValue();
+                    if (spare.isUntraced() && spare.place.getVersion() <= mark) {
+                        spares.gone(spare.place);
+                    }
+                }));
     }
 
     private CompletableFuture<Void> askLostHome(Plan.Revival home) {

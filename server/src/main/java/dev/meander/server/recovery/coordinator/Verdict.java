@@ -29,7 +29,9 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
         /** Only an older version is left. */
         SET_BACK,
         /** No copy is left. */
-        LOST
+        LOST,
+        /** It is not in the cluster, and nothing tells whether it was deleted or lost. */
+        UNSURE
     }
 
     /** False also for an item that only a note remembers. */

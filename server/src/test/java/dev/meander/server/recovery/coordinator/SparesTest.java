@@ -20,7 +20,8 @@ class SparesTest {
                     Place.newBuilder()
                             .setName(ByteString.copyFromUtf8("\1a" + number))
                             .build(),
-                    source);
+                    source,
+                    false);
         }
 
         assertThat(spares.all()).hasSizeBetween(100, 500);

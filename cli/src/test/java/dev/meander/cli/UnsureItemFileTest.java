@@ -1,0 +1,56 @@
+package dev.meander.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Change;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnsureItemFileTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void importReadsEveryRowWithItsValueAndFields() throws IOException {
+        UnsureItemFile file = new UnsureItemFile(dir.resolve("new"), _ -> {});
+        file.append(List.of(row("a", ByteString.copyFromUtf8("two\nlines"), Map.of("state", "free"))));
+        String path = file.append(List.of(row("b", ByteString.copyFrom(new byte[] {-1}), Map.of())));
+
+        assertThat(Run.meander("import", "--print", path).ok().out().lines())
+                .containsExactly(
+                        "{\"layer\":\"bikes\",\"id\":\"a\",\"lat\":48.85,\"lon\":2.35,\"value\":\"two\\nlines\",\"fields\":{\"state\":\"free\"}}",
+                        "{\"layer\":\"bikes\",\"id\":\"b\",\"lat\":48.85,\"lon\":2.35,\"value_base64\":\"/w==\"}");
+        assertThat(Files.getPosixFilePermissions(Path.of(path)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void aFolderThatCannotBeWrittenStopsTheRun() throws IOException {
+        UnsureItemFile file = new UnsureItemFile(Files.createFile(dir.resolve("taken")), _ -> {});
+
+        assertThatThrownBy(() -> file.append(List.of(row("a", ByteString.EMPTY, Map.of()))))
+                .hasMessageContainingAll("cannot write", "--unsure-dir");
+    }
+
+    private static Change row(String id, ByteString value, Map<String, Object> fields) {
+        return Change.newBuilder()
+                .setName(
+                        ItemName.of("bikes".getBytes(UTF_8), id.getBytes(UTF_8)).toWire())
+                .setLat(48.85)
+                .setLon(2.35)
+                .setValue(value)
+                .setAttributes(ByteString.copyFrom(Attributes.of(fields, false)))
+                .build();
+    }
+}

@@ -1,0 +1,17 @@
+package dev.meander.server.recovery.coordinator;
+
+import dev.meander.wire.Change;
+import java.util.List;
+
+/**
+ * Where a run puts the rows that it is unsure of. Each was on a copy that is about to be replaced, the new ranges will
+ * not have it, and nothing proves that its item was deleted or has a later row.
+ */
+public interface UnsureFile {
+    /**
+     * Returns once the rows are safe from a loss of power, and says where they are, for a person.
+     *
+     * @throws RecoveryException if they cannot be saved
+     */
+    String append(List<Change> rows);
+}
