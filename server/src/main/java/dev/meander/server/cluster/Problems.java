@@ -245,11 +245,11 @@ final class Problems {
         add(
                 held,
                 "Ranges that a recovery has taken out of service",
-                "If none is running, run `meander recover --accept-loss` again.");
+                "If none is running, run `meander recover` again, and carry out its plan.");
         add(
                 sealed,
                 "Ranges with a replica that a recovery has stopped",
-                "If none is running, run `meander recover --accept-loss` again.");
+                "If none is running, run `meander recover` again, and carry out its plan.");
         add(
                 tooFew,
                 "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",
