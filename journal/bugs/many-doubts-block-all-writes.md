@@ -9,8 +9,11 @@ That was watched for 65 s; by the code it lasts 20 minutes. With 100 writes in d
 **Cause.** `Stamps` lists 16,384 items in doubt. Beyond that it keeps the client's id, so that later writes outrank those that it no longer lists. So its stamps stay an hour ahead, and only writes of listed items carry `outranks_doubt`,
 which lets such a stamp pass.
 
-**Fix.** This is open: it was found too late, and no change was tried. Left to try: send `outranks_doubt` with every write while the list is incomplete.
+**Fix.** While the list is incomplete, every write carries `outranks_doubt`.
 
-**Cost.** None.
+A drop is still refused for those 20 minutes, since it cannot name the writes that it must make stale. It could carry the client's id and highest stamp instead, for every home to keep until the clock has passed that. This would also
+end a drop's wait for writes in doubt. It was not tried.
 
-**Test.** `ManyDoubtsTest`, in which `anotherItemIsSavedAfterMore` is expected to fail.
+**Cost.** The receipts of those writes stay until the clock has passed their stamps.
+
+**Test.** `ManyDoubtsTest.anotherItemIsSavedAfterMore`, which was an expected failure.

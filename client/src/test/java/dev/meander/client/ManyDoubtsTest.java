@@ -4,7 +4,6 @@ import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Wire;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure.Code;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -34,7 +33,7 @@ class ManyDoubtsTest {
     @Test
     void anotherItemIsSavedAfterMore() {
         doubtAndSetTheClockBack(LISTED + 1);
-        KnownIssue.shows("STALE_STAMP", () -> cluster.loop.await(client.write(put("other"))));
+        assertThat(cluster.loop.await(client.write(put("other")))).isNotNull();
     }
 
     private void doubtAndSetTheClockBack(int writes) {

@@ -14,7 +14,6 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,14 +129,31 @@ class VersionClockScenarioTest {
             inDoubt.deliverTo(stage.leader(home));
             stage.world.runFor(5 * SECONDS);
         }
-        long version = get(stage).orElseThrow().version();
-        Runnable unchanged = () ->
-                assertThat(version).as("the version after the write in doubt").isEqualTo(latest);
-        if (clockWentBack) {
-            KnownIssue.shows("the version after the write in doubt", unchanged::run);
-        } else {
-            unchanged.run();
-        }
+        assertThat(get(stage).orElseThrow().version())
+                .as("the version after the write in doubt")
+                .isEqualTo(latest);
+        stage.put(bike(0), place);
+    }
+
+    /** The client's map then has a later epoch for the home than the home has. */
+    @Test
+    void aClientGoesOnWritingAfterAllDisksGoBackToBeforeARecovery() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        Consumer<Machine> restore = snapshots(stage);
+        List<Machine> lost = stage.cluster.machines.subList(0, 2);
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        lost.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+        stage.put(bike(0), stage.town.place());
+
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.forEach(restore);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+
+        stage.put(bike(0), stage.town.place());
     }
 
     private static Optional<Item> get(Stage stage) {

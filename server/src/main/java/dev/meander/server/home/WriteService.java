@@ -3,9 +3,11 @@ package dev.meander.server.home;
 import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
+import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Clocks;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Protocol;
@@ -81,6 +83,11 @@ public final class WriteService {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
                 continue;
             }
+            long epoch = Ids.epochOf(requireNonNull(home).descriptor().getGeneration());
+            if (i < request.getHomeEpochsCount() && request.getHomeEpochs(i) != epoch) {
+                outcomes.set(i, fromOtherEpoch(home, epoch));
+                continue;
+            }
             write = services.version().current() < Protocol.SINCE_0_5 ? OldFields.write(write) : write;
             int position = i;
             int bytes = write.getSerializedSize();
@@ -92,6 +99,14 @@ public final class WriteService {
         }
         room.addRequest(requestBytes);
         outcomes.countDown();
+    }
+
+    private static WriteResult fromOtherEpoch(Replica home, long epoch) {
+        Failure stale = Wire.failure(Failure.Code.STALE_STAMP, "the write's home has been recovered since it was sent");
+        return WriteResult.newBuilder()
+                .setFailure(stale.toBuilder().addHints(home.hint()))
+                .setHomeEpoch(epoch)
+                .build();
     }
 
     public void tick(long nowNanos) {
@@ -221,8 +236,9 @@ public final class WriteService {
             hinted = hinted == null ? new HashSet<>() : hinted;
             return hinted.addAll(result.getFailure().getHintsList())
                     ? result
-                    : HomeLeader.failed(
-                            result.getFailure().toBuilder().clearHints().build());
+                    : result.toBuilder()
+                            .setFailure(result.getFailure().toBuilder().clearHints())
+                            .build();
         }
 
         void countDown() {

@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
@@ -32,6 +33,11 @@ public final class Peer {
 
     /** As its last reply showed. */
     int clusterVersion;
+
+    /** Whether every server that it may pass a request on to knows this release's fields. */
+    public boolean isUpgraded() {
+        return clusterVersion >= Protocol.SINCE_0_5;
+    }
 
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;

@@ -56,9 +56,9 @@ public final class Stamps {
         return doubt == null ? client : doubt.client;
     }
 
-    /** Whether to tell that the item's next stamp must exceed that of a write in doubt, whatever the servers' clock says. */
+    /** Whether to tell that the item's next stamp may have to exceed that of a write in doubt, whatever the servers' clock says. */
     public boolean outranksDoubt(ItemName name) {
-        return !doubts.isEmpty() && doubts.containsKey(name);
+        return !listsAllDoubts() || (!doubts.isEmpty() && doubts.containsKey(name));
     }
 
     /** False while a write in doubt that is not on the list may be in the network. */

@@ -51,6 +51,9 @@ public final class PendingWrite {
     /** The server's clock at its stamping, if an earlier write of its item was in doubt then, and otherwise 0. */
     long stampedAt;
 
+    /** That of its home at its stamping, or -1 to take it from the map: see {@code WriteRequest.home_epochs}. */
+    long homeEpoch = -1;
+
     /** Some attempt may take effect, so the write can no longer be refused. */
     boolean inDoubt;
 

@@ -2,6 +2,8 @@ package dev.meander.client.internal.write;
 
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.Peer;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -74,6 +76,10 @@ final class WriteSender {
             pending.stampedAt =
                     cluster.peers.stamps.outranksDoubt(pending.write.name) ? cluster.peers.stamps.clockOf(peer) : 0;
             pending.stamp = cluster.peers.stamps.next(pending.write.name, peer);
+        }
+        if (pending.homeEpoch < 0) {
+            Route home = cluster.map.route(pending.homeKey());
+            pending.homeEpoch = home == null ? 0 : Ids.epochOf(home.range().getGeneration());
         }
         if (outbox.writes.isEmpty()) {
             unsent.put(peer, outbox);
@@ -149,6 +155,9 @@ final class WriteSender {
         WriteRequest.Builder body = WriteRequest.newBuilder();
         for (PendingWrite pending : request.writes) {
             body.addWrites(pending.toWire());
+            if (peer.isUpgraded()) {
+                body.addHomeEpochs(pending.homeEpoch);
+            }
             request.deadlineNanos = Math.min(request.deadlineNanos, pending.deadlineNanos);
         }
         // A write may wait out an election and a lease, but a reply that was lost must not hold it until its deadline.

@@ -317,11 +317,14 @@ public final class Writer implements Lanes.Owner {
                 misrouted(pending, peer, failure);
             }
             case STALE_STAMP -> {
+                failure.getHintsList().forEach(cluster.map::learn);
                 if (pending.inDoubt) {
                     order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, "its home no longer remembers it");
                 } else {
                     cluster.peers.stamps.refused(pending.stamp, peer);
                     pending.stamp = 0;
+                    // After all disks have gone back, the map may keep a later epoch than the home has.
+                    pending.homeEpoch = result.hasHomeEpoch() ? result.getHomeEpoch() : pending.homeEpoch;
                     delayed.add(pending);
                 }
             }

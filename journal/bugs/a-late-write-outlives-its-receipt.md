@@ -1,0 +1,19 @@
+# A write in doubt took effect after a later one, once a recovery had lost the receipt
+
+**Found by** a model reading the code. It was listed as a known issue.
+
+**How it showed.** In the simulator, a write ended in doubt, and all disks went back, which took the version clock behind its stamp. The client's later write of the item left a receipt that made it stale. A recovery then revived the home without that receipt.
+When the clock had caught up, a proxy delivered the old write, and it was saved.
+
+**Cause.** A revived home refuses all stamps up to the clock of its recovery. That covers no stamp which is ahead of the clock.
+
+**Fix.** A write names the epoch of its home's generation, which only a recovery raises, and keeps it in every retry. A home of another epoch refuses it. The epochs travel beside the writes, so none is logged.
+
+A random id for each revived home was the first plan. The epoch is already in every client's map. It comes from the clock's second, so two histories share one only if both recovered in the same second.
+
+Refusing only lower epochs would be wrong, since the clock may have gone back between two recoveries. Refusing any other is wrong too if the client takes it from its map alone: after all disks go back to before a recovery, the map keeps
+the later descriptor. So the refusal tells the epoch.
+
+**Cost.** One byte a write, or five in a home that has been revived. Clients of 0.4.0 name no epoch, and get no such protection. Nor does the request that starts a drop.
+
+**Test.** `VersionClockScenarioTest.aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt`, which was an expected failure, and `aClientGoesOnWritingAfterAllDisksGoBackToBeforeARecovery`.
