@@ -115,6 +115,9 @@ public final class Simulation {
         workload.start();
         if (dropping) {
             workload.startFairs();
+            if (rollout == null) {
+                cluster.history.demandOneCut();
+            }
         }
         meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {

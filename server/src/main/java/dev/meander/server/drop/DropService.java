@@ -168,7 +168,7 @@ public final class DropService {
             if (!home.isCurrent()) {
                 fail(home.replica().notLeader());
             } else if (home.comesAfterRestore(drop, restore)) {
-                awaitEnd(home.cuts().underWay(home.layer()));
+                awaitRestoresEnd();
             } else if (drop.getStamp() == 0) {
                 name();
             } else if (!home.admits(drop)) {
@@ -179,6 +179,16 @@ public final class DropService {
                 fail(Wire.failure(Failure.Code.UNAVAILABLE, "this server has yet to hear of the cluster's upgrade"));
             } else {
                 beginOrAwait();
+            }
+        }
+
+        /** The caller goes on under the name of the drop that has ended its restore, if that is still under way. */
+        private void awaitRestoresEnd() {
+            Cut other = home.cuts().underWay(home.layer());
+            if (other == null) {
+                done(0);
+            } else {
+                new Call(home, other.getDrop(), reply).serve();
             }
         }
 
@@ -218,15 +228,16 @@ public final class DropService {
         }
 
         /** Of this drop, or of one that does its work. */
-        private void awaitEnd(@Nullable Cut cut) {
-            if (cut == null || cut.getCleared() != 0) {
-                boolean own = cut != null && cut.getDrop().getId() == drop.getId();
-                answer(DropReply.newBuilder().setDrop(drop).setDone(true).setDeleted(own ? cut.getDeleted() : 0));
-            } else if (cut.getRun() == 0) {
-                version2.join(cut.getDrop(), home, reply);
-            } else {
+        private void awaitEnd(Cut cut) {
+            if (cut.getCleared() == 0) {
                 await(resume(home, cut));
+            } else {
+                done(cut.getDrop().getId() == drop.getId() ? cut.getDeleted() : 0);
             }
+        }
+
+        private void done(long deleted) {
+            answer(DropReply.newBuilder().setDrop(drop).setDone(true).setDeleted(deleted));
         }
 
         private void await(DropRun run) {
@@ -245,7 +256,7 @@ public final class DropService {
                 fail(home.replica().notLeader());
                 return;
             }
-            boolean waits = drop.getCloses() && home.cuts().doingWorkOf(drop) == null;
+            boolean waits = home.cuts().doingWorkOf(drop) == null;
             long stamp = waits ? Math.max(drop.getStamp(), home.nextStamp()) : drop.getStamp();
             answer(run.progress().setDrop(drop.toBuilder().setStamp(stamp)));
         }

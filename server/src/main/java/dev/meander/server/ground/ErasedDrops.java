@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** The latest layers that were dropped, each with a version up to which it is deleted, for a recovery: see {@code RangeMeta.erased}. */
-public final class ErasedDrops {
+/** The latest layers that a ground range has erased, each with a version up to which it is deleted, for a recovery: see {@code RangeMeta.erased}. */
+final class ErasedDrops {
     private static final int MAX_LAYERS = 64;
 
     private final List<Cut> latest = new ArrayList<>(0);
@@ -19,22 +19,20 @@ public final class ErasedDrops {
 
     private final long othersWhenLost;
 
-    public ErasedDrops(RangeMeta meta) {
+    ErasedDrops(RangeMeta meta) {
         others = meta.getErasedDrop();
         othersWhenLost = meta.getErasedDropWhenLost();
         meta.getErasedList().forEach(this::add);
     }
 
-    public void add(String layer, long version) {
-        add(Cut.newBuilder()
-                .setDrop(Drop.newBuilder().setLayer(layer).setStamp(version))
-                .build());
-    }
-
     /** Each cut of a drop of version 2 is above its stamp. */
     void add(DropStep step) {
         if (step.getRun() != 0) {
-            add(step.getDrop().getLayer(), step.getVersion());
+            add(Cut.newBuilder()
+                    .setDrop(Drop.newBuilder()
+                            .setLayer(step.getDrop().getLayer())
+                            .setStamp(step.getVersion()))
+                    .build());
         } else if (step.getTracked()) {
             add(Cut.newBuilder()
                     .setDrop(step.getDrop())
@@ -43,7 +41,7 @@ public final class ErasedDrops {
         }
     }
 
-    public RangeMeta.Builder describe(RangeMeta.Builder meta) {
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return meta.addAllErased(latest).setErasedDrop(others).setErasedDropWhenLost(othersWhenLost);
     }
 

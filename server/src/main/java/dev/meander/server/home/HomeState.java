@@ -694,12 +694,10 @@ public final class HomeState implements RangeState {
     public RangeState splitOff(Key from, Changes changes) {
         HomeRows moved = rows.splitOff(from);
         long[] totals = moved.table().count();
-        RangeMeta meta = meta().toBuilder()
+        RangeMeta meta = cuts.splitOff(new Span(from, span.end()), meta().toBuilder())
                 .setItems(totals[0])
                 .setBytes(totals[1])
                 .setExpiring(totals[2])
-                .clearCuts()
-                .addAllCuts(cuts.splitOff(new Span(from, span.end())))
                 .clearPending()
                 .addAllPending(pending.all().stream()
                         .filter(each -> !each.name.homeKey().isBefore(from))

@@ -2,41 +2,46 @@ package dev.meander.server.home;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
-import dev.meander.server.ground.ErasedDrops;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one home knows of the drops of layers: see {@code dev.meander.server.drop}. A cleared cut is kept for as long as a
- * receipt, to tell a repeat of its drop, or of a write whose receipt went with its row.
+ * receipt, to tell a repeat of a write whose receipt went with its row. The latest are kept longer, for a drop that has yet
+ * to hear their counts, and for a recovery.
  */
 public final class LayerCuts {
+    private static final int MAX_EARLIER = 64;
+
     private final ListMultimap<String, Cut> byLayer = LinkedListMultimap.create();
 
-    /** The latest of the cuts that are no longer kept, for a recovery. */
-    private final ErasedDrops earlier;
+    /** The last cut of each of the latest layers, once no write needs it any more, oldest first. */
+    private final List<Cut> earlier;
 
     final Version2Cuts version2;
 
     public LayerCuts(RangeMeta meta) {
+        earlier = new ArrayList<>(meta.getErasedList());
         meta.getCutsList().forEach(this::put);
-        earlier = new ErasedDrops(meta);
         version2 = new Version2Cuts(this, meta);
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        return version2.describe(earlier.describe(meta)).addAllCuts(all());
+        return version2.describe(meta).addAllCuts(all()).addAllErased(earlier);
     }
 
     List<Cut> all() {
@@ -57,7 +62,12 @@ public final class LayerCuts {
     /** The drop that keeps the item's layer closed to writes, if any. */
     @Nullable
     Cut closing(ItemName name) {
-        return byLayer.isEmpty() ? null : find(name.layer(), cut -> cut.getCleared() == 0 && cut.getRun() != 0);
+        return byLayer.isEmpty()
+                ? null
+                : byLayer.get(name.layer()).stream()
+                        .filter(cut -> cut.getCleared() == 0 && cut.getRun() != 0)
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Clients send a write again that is turned away like this. */
@@ -84,7 +94,7 @@ public final class LayerCuts {
     /** In the layer's own home: the drop itself if it has begun, or else one that was not asked for earlier. */
     public @Nullable Cut doingWorkOf(Drop drop) {
         Cut own = named(drop);
-        return own != null
+        return own != null && own.getRun() != 0
                 ? own
                 : find(
                         drop.getLayer(),
@@ -92,7 +102,12 @@ public final class LayerCuts {
     }
 
     private @Nullable Cut find(String layer, Predicate<Cut> test) {
-        return byLayer.get(layer).stream().filter(test).findFirst().orElse(null);
+        return Stream.concat(
+                        byLayer.get(layer).stream(),
+                        earlier.stream().filter(cut -> cut.getDrop().getLayer().equals(layer)))
+                .filter(test)
+                .findFirst()
+                .orElse(null);
     }
 
     /** In place of any of the same drop. */
@@ -143,19 +158,19 @@ public final class LayerCuts {
         all().stream().filter(cut -> cut.getRun() != 0 && cut.getVersion() == 0).forEach(this::remove);
     }
 
-    /** Those for the right part of a split. A count of items stays with one part: the layer's own, or else the left. */
-    List<Cut> splitOff(Span right) {
-        List<Cut> before = all();
+    /** Describes the right part of a split. A count of items stays with one part: the layer's own, or else the left. */
+    RangeMeta.Builder splitOff(Span right, RangeMeta.Builder meta) {
         Predicate<Cut> countMoves = cut -> cut.getRun() != 0
                 && right.contains(LayerNames.homeKey(cut.getDrop().getLayer()));
-        before.stream()
-                .filter(countMoves)
-                .forEach(cut -> put(cut.toBuilder().clearDeleted().build()));
-        return before.stream()
-                .map(cut -> countMoves.test(cut)
-                        ? cut
-                        : cut.toBuilder().clearDeleted().build())
-                .toList();
+        meta.clearCuts().addAllCuts(Lists.transform(all(), cut -> countedIf(countMoves.test(cut), cut)));
+        meta.clearErased().addAllErased(Lists.transform(earlier, cut -> countedIf(countMoves.test(cut), cut)));
+        all().stream().filter(countMoves).forEach(cut -> put(countedIf(false, cut)));
+        earlier.replaceAll(cut -> countedIf(!countMoves.test(cut), cut));
+        return meta;
+    }
+
+    private static Cut countedIf(boolean counted, Cut cut) {
+        return counted ? cut : cut.toBuilder().clearDeleted().build();
     }
 
     /** Whether a drop has deleted this version of the item. */
@@ -186,6 +201,18 @@ public final class LayerCuts {
                         .anyMatch(cut -> stamp < clearsReceiptsUpTo(cut));
     }
 
+    /** A late step may have brought back a cut from before the one that is kept. */
+    private void keep(Cut cut) {
+        String layer = cut.getDrop().getLayer();
+        earlier.removeIf(old -> old.getDrop().getLayer().equals(layer) && old.getVersion() < cut.getVersion());
+        if (earlier.stream().noneMatch(old -> old.getDrop().getLayer().equals(layer))) {
+            earlier.add(cut);
+        }
+        if (earlier.size() > MAX_EARLIER) {
+            earlier.removeFirst();
+        }
+    }
+
     /** The home has forgotten its receipts up to this version. */
     void forget(long version) {
         for (Cut cut : all()) {
@@ -194,7 +221,7 @@ public final class LayerCuts {
                 if (cut.getRun() == 0) {
                     version2.forgot(cut);
                 } else {
-                    earlier.add(cut.getDrop().getLayer(), cut.getVersion());
+                    keep(cut);
                 }
             }
         }

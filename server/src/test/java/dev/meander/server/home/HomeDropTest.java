@@ -3,211 +3,196 @@ package dev.meander.server.home;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Wire;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.storage.Changes;
-import dev.meander.testkit.KnownIssue;
-import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
-import dev.meander.wire.Patch;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A home's part in a drop, with steps and writes that come late or twice. */
 class HomeDropTest {
     private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
     private static final long SECOND = 1_000_000;
-    private static final Drop DROP =
-            Drop.newBuilder().setLayer("bikes").setId(7).setStamp(10 * SECOND).build();
+    private static final long CUT = 12 * SECOND;
+    private static final Drop DROP = Drop.newBuilder()
+            .setLayer("bikes")
+            .setId(7)
+            .setStamp(10 * SECOND)
+            .setCloses(true)
+            .build();
 
-    private HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
+    /** The layer's own. */
+    private final HomeState home = new HomeState(Span.HOMES, RangeMeta.getDefaultInstance());
 
     HomeDropTest() {
         home.loader().install();
     }
 
     @Test
-    void afterTheCutAPatchFindsNoItemAndAPutStillTakesTheOldCopyAway() {
-        finish(log(write(1, SECOND), 5));
-        step(DropStep.Kind.CUT);
+    void aHomeTakesNoWriteFromItsClosingToItsClearingAndThenGivesVersionsAboveTheCut() {
+        finish(log(write(1, SECOND)));
 
-        Decision patch = log(write(1, 11 * SECOND).setPatch(Patch.newBuilder().setKeepValue(true)), 6);
-        assertThat(patch.result().getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
-        Decision put = log(write(1, 12 * SECOND).setIfAbsent(true), 6);
-        assertThat(put.existed()).isFalse();
-        assertThat(put.pending().change.getOrigin()).isEqualTo(5);
-        finish(put);
+        take(step(DropStep.Kind.CLOSE));
+        assertThat(log(write(1, 9 * SECOND)).result().getFailure().getCause()).isEqualTo(LayerNames.CLOSED);
+        take(step(DropStep.Kind.CUT));
+        assertThat(log(write(1, 9 * SECOND)).result().getFailure().getCause()).isEqualTo(LayerNames.CLOSED);
+        assertThat(take(step(DropStep.Kind.CLEAR).setDeleted(5)).getCut().getDeleted())
+                .isEqualTo(6);
 
-        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isZero();
-        assertThat(home.items()).isEqualTo(1);
+        WriteResult put = log(write(1, 9 * SECOND)).result();
+        assertThat(put.getExisted()).isFalse();
+        assertThat(put.getVersion()).isGreaterThan(CUT);
     }
 
     @Test
-    void anItemThatIsPutAgainAfterTheCutCountsAsDeletedOnce() {
-        finish(log(write(1, SECOND), 5));
-        step(DropStep.newBuilder().setTracked(true));
-        log(write(1, 11 * SECOND).setIfPresent(true), 6);
-        finish(log(write(1, 12 * SECOND), 6));
-        finish(log(write(1, 13 * SECOND), 7));
+    void itGivesItsVersionOnlyOnceTheGroundHasFollowedAChangeThatAFloorRenumbers() {
+        Decision put = log(write(1, SECOND));
+        assertThat(take(step(DropStep.Kind.CLOSE)).getPending()).isTrue();
 
-        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isOne();
+        Decision again = apply(HomeBatch.newBuilder().setClock(11 * SECOND).addAgain(place(put)));
+        assertThat(take(step(DropStep.Kind.CLOSE)).getPending()).isTrue();
+        finish(again);
+
+        DropStepReply closed = take(step(DropStep.Kind.CLOSE));
+        assertThat(closed.getPending()).isFalse();
+        assertThat(closed.getMark()).isEqualTo(11 * SECOND);
+    }
+
+    @Test
+    void noWriteFromBeforeTheDropComesAfterIt() {
+        finish(log(write(1, SECOND)));
+        Decision recent = log(write(2, 9 * SECOND));
+        finish(recent);
+        drop();
+
+        assertThat(log(write(1, SECOND)).result().getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+        assertThat(log(write(3, 7 * SECOND)).result().getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+        assertThat(log(write(2, 9 * SECOND)).result()).isEqualTo(recent.result());
+        assertThat(home.items()).isZero();
+    }
+
+    @Test
+    void aDropNeverBeginsAgainNorAfterALaterOne() {
+        drop();
+        Drop earlier = DROP.toBuilder().setId(8).setStamp(9 * SECOND).build();
+        Drop restamped = DROP.toBuilder().setStamp(11 * SECOND).build();
+
+        Runnable noneBegins = () -> assertThat(List.of(DROP, earlier, restamped))
+                .noneMatch(drop ->
+                        take(step(DropStep.Kind.CLOSE).setDrop(drop).setRun(2)).hasCut());
+
+        noneBegins.run();
+        forgetAll();
+        noneBegins.run();
+        for (int i = 0; i < 64; i++) {
+            drop(DROP.toBuilder().setLayer("l" + i).setStamp(20 * SECOND).build());
+        }
+        forgetAll();
+
+        assertThat(home.cuts().named(DROP)).isNull();
+        noneBegins.run();
+    }
+
+    @Test
+    void itStillTellsItsCountAfterTheRetention() {
+        finish(log(write(1, SECOND)));
+        drop();
+        forgetAll();
+
+        assertThat(home.meta().getCutsList()).isEmpty();
+        assertThat(take(step(DropStep.Kind.CLEAR)).getCut().getDeleted()).isOne();
+    }
+
+    @Test
+    void theNextDropDoesNotBeginBeforeTheLastHasEnded() {
+        take(step(DropStep.Kind.CLOSE));
+        Drop later = DROP.toBuilder().setId(8).setStamp(11 * SECOND).build();
+
+        assertThat(take(step(DropStep.Kind.CLOSE).setDrop(later).setRun(2)).hasCut())
+                .isFalse();
+    }
+
+    @Test
+    void aRecoveryCallsOffADropThatHasNoCutAndItsLateStepsDoNotBringItBack() {
+        finish(log(write(1, SECOND)));
+        take(step(DropStep.Kind.CLOSE));
+
+        apply(HomeBatch.newBuilder()
+                .setMend(HomeMend.newBuilder().setMark(11 * SECOND))
+                .addAgain(Place.getDefaultInstance()));
+        take(step(DropStep.Kind.CLOSE).clearOwnHome());
+        take(step(DropStep.Kind.CUT));
+        take(step(DropStep.Kind.CLEAR));
+
+        assertThat(home.meta().getCutsList()).isEmpty();
         assertThat(home.items()).isOne();
     }
 
-    @ParameterizedTest
-    @CsvSource({"true,false,false", "false,true,false", "false,false,true"})
-    void aWriteFromBeforeTheDropIsStaleFromTheCutOn(boolean first, boolean tracked, boolean backdated) {
-        DropStep.Builder cut =
-                DropStep.newBuilder().setFirst(first).setTracked(tracked).setBackdated(backdated);
-
-        assertThat(leftByAnOldWriteAfter(cut)).isZero();
-    }
-
-    /** Servers of 0.3.0 apply the same log, and take the write. */
+    /** Its other part would be left out of the count, or would never hear of the cut. */
     @Test
-    void aWriteFromBeforeTheDropIsStaleFromACutOfClusterVersion1On() {
-        long left = leftByAnOldWriteAfter(DropStep.newBuilder());
+    void theOwnHomeTakesNoStepThatASplitHasComeBefore() {
+        take(step(DropStep.Kind.CLOSE));
+        home.splitOff(new Key(LayerNames.homeKey("bikes").cell() + 1, 0), new Changes());
 
-        KnownIssue.shows("left", () -> assertThat(left).as("left").isZero());
-    }
-
-    private long leftByAnOldWriteAfter(DropStep.Builder cut) {
-        step(cut);
-        Decision late = log(write(1, 7 * SECOND), 5);
-        if (late.pending() != null) {
-            finish(late);
-        }
-        step(DropStep.Kind.CLEAR);
-        return home.items();
+        assertThat(take(step(DropStep.Kind.CUT)).getCut().getVersion()).isZero();
     }
 
     @Test
-    void theCutWaitsForAChangeUnderItWhichAFloorTurnsIntoADelete() {
-        finish(log(write(1, SECOND), 5));
-        Decision move = log(write(1, 2 * SECOND), 6);
-        assertThat(step(DropStep.Kind.CUT).getPending()).isTrue();
+    void theCountStaysWithTheLayersKeyInASplit() {
+        finish(log(write(1, SECOND)));
+        drop();
 
-        Change again = apply(HomeBatch.newBuilder().addAgain(place(move))).pending().change;
+        RangeMeta right = home.splitOff(new Key(LayerNames.homeKey("bikes").cell(), 0), new Changes())
+                .meta();
 
-        assertThat(again.getDeleted()).isTrue();
-        assertThat(again.getOrigin()).isEqualTo(5);
-        assertThat(home.report(DropStep.newBuilder().setDrop(DROP).build()).getPending())
-                .isFalse();
-        assertThat(home.items()).isZero();
+        assertThat(right.getCutsList()).extracting(Cut::getDeleted).containsExactly(1L);
+        assertThat(home.meta().getCutsList()).extracting(Cut::getDeleted).containsExactly(0L);
     }
 
-    @Test
-    void aDropThatComesAgainDeletesNothingMoreEvenOnceItIsForgotten() {
-        step(DropStep.Kind.CUT);
-        step(DropStep.Kind.CLEAR);
-        finish(log(write(1, 11 * SECOND), 5));
-
-        step(DropStep.Kind.CUT);
-        step(DropStep.Kind.CLEAR);
-        forgetAll();
-        assertThat(home.meta().getCutsList()).isEmpty();
-        assertThat(step(DropStep.Kind.CUT).hasCut()).isFalse();
-        step(DropStep.Kind.CLEAR);
-
-        assertThat(home.items()).isEqualTo(1);
+    private void drop() {
+        drop(DROP);
     }
 
-    @Test
-    void aDropThatIsTooOldIsTakenSinceAMarkButOnlyOnce() {
-        finish(log(write(1, 11 * SECOND), 5));
-        forgetAll();
-        DropStepReply refusal = step(DropStep.Kind.CUT);
-        assertThat(refusal.hasCut()).isFalse();
-        DropStep.Builder renewed = DropStep.newBuilder().setSince(refusal.getMark());
-
-        assertThat(step(renewed).hasCut()).isTrue();
-        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isEqualTo(1);
-        forgetAll();
-
-        assertThat(step(renewed).hasCut()).isFalse();
+    private void drop(Drop drop) {
+        List.of(DropStep.Kind.CLOSE, DropStep.Kind.CUT, DropStep.Kind.CLEAR)
+                .forEach(kind -> take(step(kind).setDrop(drop)));
     }
 
-    @Test
-    void afterARecoveryAnUnclearedCutNoLongerVouchesForTheOtherHomes() {
-        assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
-                .isTrue();
-
-        HomeBatch.Builder mend =
-                HomeBatch.newBuilder().setMend(HomeMend.newBuilder().setSetBack(true));
-        home.apply(Command.newBuilder().setHome(mend).build(), new Changes());
-
-        assertThat(step(DropStep.newBuilder().setFirst(true)).getCut().getFirst())
-                .isFalse();
+    private void forgetAll() {
+        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
     }
 
-    @Test
-    void aTrackedDropIsTakenHoweverOldButOnlyOnce() {
-        finish(log(write(1, 11 * SECOND), 5));
-        forgetAll();
-
-        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isTrue();
-        step(DropStep.newBuilder().setKind(DropStep.Kind.CLEAR).setTracked(true));
-        forgetAll();
-
-        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isFalse();
+    private static DropStep.Builder step(DropStep.Kind kind) {
+        return DropStep.newBuilder()
+                .setKind(kind)
+                .setDrop(DROP)
+                .setRun(1)
+                .setVersion(kind == DropStep.Kind.CLOSE ? 0 : CUT)
+                .setOwnHome(Wire.of(Span.HOMES));
     }
 
-    @Test
-    void aRevivedHomeTakesAnOldDropOnlyBackdated() {
-        finish(log(write(1, 11 * SECOND), 5));
-        HomeMend.Builder mend = HomeMend.newBuilder()
-                .setMark(50 * SECOND)
-                .setForgotten(50 * SECOND)
-                .setSetBack(true);
-        home.apply(
-                Command.newBuilder()
-                        .setHome(HomeBatch.newBuilder().setMend(mend))
-                        .build(),
-                new Changes());
-
-        assertThat(step(DropStep.newBuilder().setTracked(true)).hasCut()).isFalse();
-        assertThat(step(DropStep.newBuilder().setBackdated(true)).hasCut()).isTrue();
-        step(DropStep.Kind.CLEAR);
-        assertThat(home.items()).isEqualTo(1);
+    private DropStepReply take(DropStep.Builder step) {
+        return (DropStepReply) home.apply(Command.newBuilder().setDrop(step).build(), new Changes());
     }
 
-    /** The copy that the home was revived from ends at 20 s, and had not heard of the drop. */
-    @ParameterizedTest
-    @CsvSource({"11, 0", "21, 1"})
-    void aBackdatedTrackedDropTakesWhatTheCopyHeldAndNothingLater(int putAt, int left) {
-        home = new HomeState(
-                Span.HOMES, RangeMeta.newBuilder().setMarkWhenLost(20 * SECOND).build());
-        home.loader().install();
-        finish(log(write(1, putAt * SECOND), 5));
-
-        step(DropStep.newBuilder().setTracked(true).setBackdated(true));
-        step(DropStep.Kind.CLEAR);
-
-        assertThat(home.items()).isEqualTo(left);
-    }
-
-    @Test
-    void noRepeatOfAWriteBringsADroppedItemBack() {
-        finish(log(write(1, SECOND), 5));
-        Decision recent = log(write(2, 9 * SECOND), 6);
-        finish(recent);
-        step(DropStep.Kind.CUT);
-        assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isEqualTo(1);
-
-        assertThat(log(write(1, SECOND), 5).result().getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
-        assertThat(log(write(2, 9 * SECOND), 6).result()).isEqualTo(recent.result());
-        assertThat(home.items()).isZero();
+    private Decision log(Write.Builder write) {
+        return apply(HomeBatch.newBuilder().addWrites(write).addCells(5));
     }
 
     private static Write.Builder write(long client, long stamp) {
@@ -216,10 +201,6 @@ class HomeDropTest {
 
     private static Place place(Decision decision) {
         return Place.newBuilder().setVersion(decision.result().getVersion()).build();
-    }
-
-    private Decision log(Write.Builder write, long cell) {
-        return apply(HomeBatch.newBuilder().addWrites(write).addCells(cell));
     }
 
     private void finish(Decision decision) {
@@ -232,18 +213,5 @@ class HomeDropTest {
 
     private Decision apply(HomeBatch.Builder batch) {
         return ((Decision[]) home.apply(Command.newBuilder().setHome(batch).build(), new Changes()))[0];
-    }
-
-    private void forgetAll() {
-        home.apply(Command.newBuilder().setForget(home.unforgottenMark()).build(), new Changes());
-    }
-
-    private DropStepReply step(DropStep.Kind kind) {
-        return step(DropStep.newBuilder().setKind(kind));
-    }
-
-    private DropStepReply step(DropStep.Builder step) {
-        step.setDrop(DROP);
-        return (DropStepReply) home.apply(Command.newBuilder().setDrop(step).build(), new Changes());
     }
 }

@@ -1,5 +1,8 @@
 package dev.meander.sim.check;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.meander.client.Hit;
 import dev.meander.sim.world.Violation;
 import java.util.ArrayList;
@@ -7,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every call of every client, with the true times at which it began and ended. */
@@ -14,6 +18,12 @@ public final class History {
     private final Map<Name, Timeline> items = new LinkedHashMap<>();
     private final List<Read> reads = new ArrayList<>();
     private int lastTag;
+    private boolean oneCut;
+
+    /** For a run in which no drop begins at cluster version 2, where each home has a cut of its own. */
+    public void demandOneCut() {
+        oneCut = true;
+    }
 
     public Change begin(Name name, @Nullable Point place, int padding, Change.Condition condition, long now) {
         return begin(name, place, padding, condition, Details.NONE, now);
@@ -79,6 +89,12 @@ public final class History {
         }
         items.values().forEach(Timeline::resolve);
         items.values().forEach(WriteCheck::check);
+        if (oneCut) {
+            items.values().stream()
+                    .collect(groupingBy(item -> item.changes.getFirst().name.layer(), TreeMap::new, toList()))
+                    .values()
+                    .forEach(layer -> DropCheck.check(layer, reads));
+        }
         return reads.stream()
                 .mapToLong(read -> new ReadCheck(read, items).check())
                 .sum();
