@@ -14,6 +14,9 @@ import java.util.Set;
 
 /** Conversions between messages and the types that code works with. */
 public final class Wire {
+    /** The {@code Failure.cause} of a request that came after its {@code latest_clock}. */
+    public static final String LATE = "late";
+
     private Wire() {}
 
     public static Key key(WireKey key) {

@@ -86,6 +86,10 @@ final class Reception {
                 && OldFields.mayBeRounded(request.getQuery().getWhere())) {
             return Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT);
         }
+        if (request.getLatestClock() != 0 && services.clock().now() > request.getLatestClock()) {
+            Failure late = Wire.failure(Failure.Code.NOT_SENT, "the request took too long to reach the server");
+            return Message.newBuilder().setFailure(late.toBuilder().setCause(Wire.LATE));
+        }
         String reason = request.hasQuery() || request.hasFetch() || request.hasScan() ? whyNoReads : null;
         if (reason != null) {
             return Wire.failed(Failure.Code.MISROUTED, reason);

@@ -1,6 +1,7 @@
 package dev.meander.sim;
 
 import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +21,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -137,6 +140,55 @@ class RedisOrderScenarioTest {
 
         assertThat(replies(caller, 1).getFirst()).startsWith("-ERR outcome_unknown");
         assertThat(send(connect(), "ZCARD lockers")).containsExactly(":0");
+    }
+
+    /** The pause comes between the gateway's last look at the command and its socket. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ZREM bikes new", "DEL bikes"})
+    void aCommandThatLeavesTheGatewayLateIsTurnedBack(String command) {
+        stage.client.client.abandonChangesAt(() -> pauses);
+        assertThat(send(connect(), ADD)).containsExactly(":1");
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasWrite() || message.getDrop().getStamp() != 0) {
+                pauses++;
+                return message.getLatestClock() == 0
+                        ? message
+                        : message.toBuilder()
+                                .setLatestClock(message.getLatestClock() - 1_100_000)
+                                .build();
+            }
+            return message;
+        });
+
+        assertThat(send(caller, command).getFirst()).contains("paused");
+
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(20 * SECONDS);
+        assertThat(send(connect(), ADD)).as("members added").containsExactly(":0");
+    }
+
+    /** Its first request cannot be told from one that was checked just before the pause. */
+    @Test
+    void theFirstWriteAfterAPauseIsTurnedBackAndThenSaved() {
+        stage.client.client.abandonChangesAt(() -> pauses);
+        pauses++;
+        List<String> causes = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            causes.add(message.getFailure().getCause());
+            return message;
+        });
+
+        assertThat(send(connect(), ADD)).containsExactly(":1");
+        assertThat(causes).containsOnlyOnce(Wire.LATE);
+    }
+
+    @Test
+    void aLinkThatIsSlowerThanTheLimitStillCarriesWrites() {
+        stage.client.client.abandonChangesAt(() -> pauses);
+        stage.cluster.network.lag(stage.client.computer, 550 * MILLIS);
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(send(caller, ADD)).containsExactly(":1");
     }
 
     @Test

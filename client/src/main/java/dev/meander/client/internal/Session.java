@@ -70,6 +70,7 @@ final class Session {
         this.usage = usage;
         usage.cluster.compareAndSet(0, options.cluster());
         this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.cluster, stamps);
+        cluster.peers.transit.watch(() -> usage.pauses.getAsInt());
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(usage);
     }

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.call;
 
+import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,7 +18,7 @@ public final class Usage {
     public final AtomicLong highestDoubt = new AtomicLong();
 
     /** Rises whenever the callers may have given up the changes that are in progress. */
-    public volatile IntSupplier pauses = () -> 0;
+    public volatile IntSupplier pauses = () -> TransitLimits.UNWATCHED;
 
     public final Intake.Waiting waitingReads = new Intake.Waiting();
     public final Intake.Waiting waitingWrites = new Intake.Waiting();

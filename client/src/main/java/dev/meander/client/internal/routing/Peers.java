@@ -29,6 +29,7 @@ public final class Peers {
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
     public final Stamps stamps;
+    public final TransitLimits transit;
 
     /** How far the cluster's time is ahead of the loop's. */
     private long timeAheadMillis;
@@ -52,6 +53,7 @@ public final class Peers {
     Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay, Stamps stamps) {
         this.loop = loop;
         this.stamps = stamps;
+        this.transit = new TransitLimits(loop);
         this.calls = calls;
         this.reads = reads;
         this.hedgeDelay = hedgeDelay;
@@ -59,9 +61,10 @@ public final class Peers {
 
     /** For a call that may rightly take long. */
     public void call(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        Consumer<Message> then = transit.limit(peer, request, onReply);
         send(peer, calls, request, timeoutNanos, reply -> {
             heard(peer, peer.callDetector, reply, loop.nanos());
-            onReply.accept(reply);
+            then.accept(reply);
         });
     }
 
