@@ -63,6 +63,22 @@ class CommandsTest {
     }
 
     @Test
+    void fieldsKeepTheirDigitsAndTypesThroughExportAndImport() {
+        String fields = "\"fields\":{\"n\":-9007199254740993,\"t\":\"12345\"}";
+        in("owned", "put", "a", 1, 2, "-f", "n=-9007199254740993", "-f", "t=\"12345\"")
+                .ok();
+        in("owned", "put", "a", 1, 2, "-f", "n=18446744073709551615").exits(Exit.INVALID, "exactly");
+        in("owned", "delete", "a", "--where", "n=-9007199254740992").exits(Exit.CONFLICT, "condition");
+        for (String format : new String[] {"csv", "jsonl", "geojson"}) {
+            byte[] file = in("owned", "export", "--format", format).ok().out().getBytes(UTF_8);
+            in("owned", "delete", "a", "--where", "t=12345").ok();
+            Run.withInput(file, "import", "-", "--format", format, "--cluster", cluster.dir())
+                    .ok();
+            assertThat(in("owned", "get", "a", "--json").ok().out()).contains(fields);
+        }
+    }
+
+    @Test
     void searchesCrossTheAntimeridian() {
         in("buoys", "put", "east", -17, 179.99, "a\033[2J\nb").ok();
         in("buoys", "put", "west", -17, -179.995).ok();
