@@ -2,6 +2,8 @@ package dev.meander.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Link;
@@ -14,14 +16,20 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.WireItem;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** What an empty server takes from the coordinator of a recovery. */
+/** How a server treats callers of the last release. */
 class ReceptionTest implements Loop, Network {
     private final Reception reception = new Reception(
             new Services(
@@ -42,9 +50,27 @@ class ReceptionTest implements Loop, Network {
         assertThat(admits(3, survey)).isTrue();
     }
 
+    @Test
+    void anOldClientIsToldToUpgradeInPlaceOfGettingALong() {
+        ByteString attributes = ByteString.copyFrom(Attributes.of(Map.of("user", Long.MAX_VALUE), false));
+        FetchReply.Builder found = FetchReply.newBuilder()
+                .addResults(Fetched.newBuilder().setItem(WireItem.newBuilder().setAttributes(attributes)));
+        for (int version : new int[] {2, 3}) {
+            AdminLink link = new AdminLink(version, new ArrayList<>());
+            reception.setCluster(1);
+            Message fetch = Message.newBuilder()
+                    .setFetch(FetchRequest.getDefaultInstance())
+                    .build();
+
+            reception.admit(link, fetch).accept(Message.newBuilder().setFetchReply(found));
+
+            assertThat(link.sent).extracting(Message::hasFetchReply).containsExactly(version == 3);
+        }
+    }
+
     private boolean admits(int version, RecoveryRequest.Builder request) {
         return reception.admit(
-                        new AdminLink(version),
+                        new AdminLink(version, new ArrayList<>()),
                         Message.newBuilder().setRecovery(request).build())
                 != null;
     }
@@ -78,9 +104,11 @@ class ReceptionTest implements Loop, Network {
     @Override
     public void schedule(long delayNanos, Runnable task) {}
 
-    private record AdminLink(int version) implements Link {
+    private record AdminLink(int version, List<Message> sent) implements Link {
         @Override
-        public void send(Message message) {}
+        public void send(Message message) {
+            sent.add(message);
+        }
 
         @Override
         public boolean writable() {

@@ -19,15 +19,18 @@ class Version2FieldsScenarioTest {
 
     @Test
     void aLongIsRefused() {
-        assertThat(write(PUT.fields(Map.of("user", 9007199254740993L))).error()).hasMessageContaining("meander upgrade");
+        assertThat(write(PUT.fields(Map.of("user", 9007199254740993L))).error())
+                .hasMessageContaining("meander upgrade");
         assertThat(write(PATCH.where("user=9007199254740993")).error()).hasMessageContaining("meander upgrade");
     }
 
     @Test
     void aConditionHasNoAlternativesAndSoNeverHoldsWrongly() {
-        assertThat(write(PUT.fields(Map.of("user", "12345", "battery", 80))).error()).isNull();
+        assertThat(write(PUT.fields(Map.of("user", "12345", "battery", 80))).error())
+                .isNull();
 
-        assertThat(write(PATCH.where("battery>30").where("user=\"12345\"")).error()).isNull();
+        assertThat(write(PATCH.where("battery>30").where("user=\"12345\"")).error())
+                .isNull();
         for (String condition : List.of("user=12345", "user!=12345")) {
             assertThat(write(PATCH.where(condition)).error()).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
         }
