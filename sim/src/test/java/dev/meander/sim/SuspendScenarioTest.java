@@ -22,6 +22,7 @@ import dev.meander.sim.world.Computer;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -82,6 +83,41 @@ class SuspendScenarioTest {
         reconnect.run();
         rejoin.run();
         stage.finish();
+    }
+
+    /** It would otherwise answer under that lease, and the client would throw the answer away. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aServerThatHasHeardAPeerSinceItsPauseKnowsThatItsLeaseIsOver(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        Machine leader = stage.leader(Key.FIRST);
+        Machine sleeper = stage.cluster.machines.stream()
+                .filter(machine -> machine != leader)
+                .findFirst()
+                .orElseThrow();
+        SimClient reader = stage.cluster.addClient(options -> options);
+        warmUp(stage, reader);
+
+        Runnable resume = suspend(sleeper.computer, reader.computer);
+        keepRangesFrom(stage, sleeper);
+        stage.put(bike(0), SYDNEY);
+        resume.run();
+        stage.world.runFor(10 * MILLIS);
+        List<Message> queries = new ArrayList<>();
+        List<Message> answers = new ArrayList<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (to == sleeper.computer && message.hasQuery() && !message.getNewLease()) {
+                queries.add(message);
+            } else if (from == sleeper.computer && message.getQueryReply().getAnsweredCount() > 0) {
+                answers.add(message);
+            }
+        });
+
+        assertThat(answersAtParis(stage, reader))
+                .allMatch(result -> result.hits().isEmpty());
+        assertThat(queries).isNotEmpty();
+        assertThat(answers).isEmpty();
     }
 
     /** As when their one host is paused. The reader may or may not reach another replica when it wakes. */
@@ -269,11 +305,16 @@ class SuspendScenarioTest {
         return answers;
     }
 
-    /** It gets no entries and no leases, but votes, and vouches for its peers' disks. */
+    /**
+     * It gets no entries and no leases, but votes, and vouches for its peers' disks. No message shows the leap of a causal
+     * clock, which would hide the loss of the rules that are tested with this.
+     */
     private static void keepRangesFrom(Stage stage, Machine sleeper) {
         long node = sleeper.host().self().getId();
         stage.cluster.network.setCensor(message -> {
-            Message.Builder censored = message.toBuilder();
+            Message.Builder censored = message.toBuilder()
+                    .setCausalNanos(
+                            message.getCausalNanos() % Duration.ofDays(1).toNanos());
             if (message.getPeer().getTo() == node) {
                 censored.getPeerBuilder()
                         .clearGrants()
