@@ -146,7 +146,7 @@ public final class Write {
     }
 
     /**
-     * For {@code meander restore} only, at cluster version 2 or later: the write is part of the restore of this number, and makes its home refuse all others until that has ended.
+     * For {@code meander restore} only: the write is part of the restore of this number, and makes its home refuse all others until that has ended.
      * It leaves an item that exists alone, and fails with {@code CONFLICT} once the restore has ended.
      */
     public Write restoring(long number) {

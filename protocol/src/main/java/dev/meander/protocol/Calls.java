@@ -153,7 +153,6 @@ public final class Calls {
                 || cluster == 0
                 || message.getCluster() != cluster
                 || link.access() != Link.Access.PEER
-                || mayBeAClients(message)
                 || understands.test(message.getVersion());
     }
 
@@ -170,11 +169,6 @@ public final class Calls {
                 || request.hasDropStep()
                 || request.hasSnapshot()
                 || request.hasControl();
-    }
-
-    /** A server of 0.3.0 passes these on with whatever version their client has put in them. */
-    private static boolean mayBeAClients(Message message) {
-        return message.hasPing() || message.hasLocate() || message.hasWrite();
     }
 
     public long cluster() {

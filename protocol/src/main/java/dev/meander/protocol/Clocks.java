@@ -18,8 +18,5 @@ public final class Clocks {
      */
     public static final long DROP_GRACE_MICROS = 2_000_000;
 
-    /** The cluster version from which a receipt lasts until the clock has passed its stamp, so that a stamp may be ahead. */
-    public static final int STAMPS_AHEAD_SINCE = 2;
-
     private Clocks() {}
 }

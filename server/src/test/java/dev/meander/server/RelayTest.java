@@ -18,7 +18,6 @@ import dev.meander.server.config.Settings;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
-import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Ping;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
@@ -98,24 +97,6 @@ class RelayTest implements Loop, Network {
 
         assertThat(far.sent.size()).isZero();
         assertThat(client.sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
-    }
-
-    @Test
-    void aVersionThatAnEarlierReleaseHasPassedOnIsNotTakenUp() {
-        List<Integer> heard = new ArrayList<>();
-        Calls calls = new Calls(this, this);
-        calls.setCluster(CLUSTER);
-        calls.setVersion(() -> 1, heard::add);
-        Link.Handler server = calls.serve("n2:1", (_, _) -> {});
-        Message.Builder message = Message.newBuilder().setCluster(CLUSTER);
-
-        server.received(
-                far, message.setVersion(99).setPing(Ping.getDefaultInstance()).build());
-        server.received(
-                far,
-                message.setVersion(2).setPeer(PeerBatch.getDefaultInstance()).build());
-
-        assertThat(heard).containsExactly(2);
     }
 
     private void pass(Message.Builder request) {

@@ -6,7 +6,6 @@ import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
-import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.OldFields;
@@ -70,7 +69,7 @@ public final class WriteService {
             reply.accept(answer);
         });
         for (int i = 0; i < request.getWritesCount(); i++) {
-            Write write = asLogged(request.getWrites(i));
+            Write write = request.getWrites(i);
             Failure refusal = refusal(write);
             if (refusal != null) {
                 outcomes.set(i, HomeLeader.failed(refusal));
@@ -166,14 +165,6 @@ public final class WriteService {
         leaders.put(home.id(), leader);
         leader.proceed();
         return leader;
-    }
-
-    /** A server that lacks a field of a logged write halts. */
-    private Write asLogged(Write write) {
-        return (write.getOutranksDoubt() || write.getStampedAt() != 0)
-                        && services.version().current() < Clocks.STAMPS_AHEAD_SINCE
-                ? write.toBuilder().clearOutranksDoubt().clearStampedAt().build()
-                : write;
     }
 
     private @Nullable Failure refusal(Write write) {
