@@ -5,13 +5,20 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +77,96 @@ class OutageScenarioTest {
         start(seed, servers);
         IntStream.range(0, 3).forEach(number -> losePower(zone(number), gapMillis));
         assertServesWithout(List.of(zone(2).get(1)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9, 3000", "2, 9, 500", "3, 12, 1000", "4, 12, 0", "5, 24, 300", "6, 24, 700"})
+    void theSiteIsShutDownAndOneServerStaysDead(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        for (Machine machine : stage.cluster.machines) {
+            machine.loop().execute(() -> machine.node().handOver(() -> machine.stop(false)));
+            stage.world.runFor(gapMillis * MILLIS);
+        }
+        stage.cluster.await("all to stop", 20, () -> stage.cluster.running().isEmpty());
+        assertServesWithout(List.of(stage.cluster.machines.get(4)));
+    }
+
+    /** The third cannot tell this from being cut off, but for their last words. */
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 4"})
+    void twoOfAFewAreShutDownTogetherAndOneReturns(long seed, int servers) {
+        start(seed, servers);
+        List<Machine> pair = stage.cluster.machines.subList(1, 3);
+        pair.forEach(machine -> machine.loop().execute(() -> machine.node().handOver(() -> machine.stop(false))));
+        stage.cluster.await("both to stop", 20, () -> pair.stream().noneMatch(Machine::up));
+        assertServesWithout(pair.subList(0, 1));
+    }
+
+    @Test
+    void oneVouchServesAllWhereThreeServersCannotTell() {
+        start(1, 3);
+        losePower(zone(0), 5000);
+        losePower(stage.cluster.running(), 5000);
+        Machine dead = zone(1).getFirst();
+        stage.cluster.machines.stream().filter(machine -> machine != dead).forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(stage.cluster.running()).noneMatch(machine -> machine.host().confirmed());
+        Vouches.giveToAll(stage.cluster);
+        assertServesWithout(List.of(dead));
+    }
+
+    /** Too few of the usual recorders are left, so the reports go to all servers. */
+    @Test
+    void writesGoOnThoughMostOfTheSampleIsDead() {
+        start(1, 48);
+        List<Machine> dead = new ArrayList<>(zone(0));
+        zone(1).stream()
+                .sorted(Comparator.comparingLong(
+                        machine -> machine.host().self().getId()))
+                .limit(4)
+                .forEach(dead::add);
+        List<Integer> spared = IntStream.range(ITEMS, 2 * ITEMS)
+                .filter(number -> hasMajority(bike(number).stored().homeKey(), dead))
+                .boxed()
+                .toList();
+        Point place = Stream.generate(stage.town::place)
+                .filter(any -> hasMajority(Stage.key(bike(spared.getFirst()), any), dead))
+                .findFirst()
+                .orElseThrow();
+        writing = false;
+        stage.world.runFor(5 * SECONDS);
+        losePower(dead, 3000);
+        stage.put(bike(spared.getFirst()), place);
+    }
+
+    /** Its partner reaches them, and so must take over. */
+    @Test
+    void writesGoOnThoughTheirLeaderReachesTooFewServers() {
+        start(1, 9);
+        writing = false;
+        Point place = stage.town.place();
+        Key key = Stage.key(bike(ITEMS), place);
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(key));
+        Machine leader = stage.leader(key);
+        Machine partner = holders.stream()
+                .filter(machine -> machine != leader)
+                .findFirst()
+                .orElseThrow();
+        stage.cluster.network.separate(
+                List.of(leader.computer),
+                stage.cluster.machines.stream()
+                        .filter(machine -> machine != leader && machine != partner)
+                        .map(machine -> machine.computer)
+                        .toList());
+        stage.world.runFor(3 * SECONDS);
+        stage.put(bike(ITEMS), place);
+    }
+
+    private boolean hasMajority(Key key, List<Machine> dead) {
+        return stage.cluster.holders(stage.cluster.rangeOf(key)).stream()
+                        .filter(dead::contains)
+                        .count()
+                < 2;
     }
 
     @ParameterizedTest

@@ -52,6 +52,13 @@ public final class ClusterQuorum {
                         && !missing.getFirst().equals(neededZone));
     }
 
+    /** With these servers as members too, by node id with their zones. */
+    public ClusterQuorum with(Map<Long, String> more) {
+        Map<Long, String> all = new HashMap<>(zones);
+        all.putAll(more);
+        return new ClusterQuorum(all);
+    }
+
     /** At most so many of the members: those with the lowest ids, taken from each zone in turn. */
     public ClusterQuorum sample(int most) {
         Map<String, Integer> counts = new HashMap<>();

@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.BAD_BLOCKS;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -33,6 +34,7 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.ReplicaRecord;
+import dev.meander.wire.Server;
 import dev.meander.wire.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,7 +94,7 @@ public final class Replicas {
         this.batcher = new ProposalBatcher(
                 services.loop(), services.clock(), services.settings().get(Setting.PACE_MICROS), scheduler::addTask);
         this.rollback = new RollbackDetector(
-                new DiskOwner(disk, refuse),
+                new DiskOwner(disk, saved.servers().getServersList(), refuse),
                 services.settings(),
                 saved.node(),
                 services.loop().random().nextLong(1, Long.MAX_VALUE),
@@ -553,9 +555,11 @@ public final class Replicas {
 
     private final class DiskOwner implements RollbackDetector.Owner {
         private final Disk disk;
+        private final List<Server> savedServers;
         private final Consumer<String> refuse;
 
-        DiskOwner(Disk disk, Consumer<String> refuse) {
+        DiskOwner(Disk disk, List<Server> savedServers, Consumer<String> refuse) {
+            this.savedServers = savedServers;
             this.disk = disk;
             this.refuse = refuse;
         }
@@ -568,6 +572,15 @@ public final class Replicas {
         @Override
         public ClusterQuorum holders() {
             return membership.holders();
+        }
+
+        @Override
+        public List<Server> listedAtStart() {
+            return savedServers.stream()
+                    .filter(server ->
+                            server.getState() != Server.State.REPLACED && server.getState() != Server.State.GONE)
+                    .map(server -> requireNonNullElse(services.map().server(server.getId()), server))
+                    .toList();
         }
 
         @Override

@@ -1,14 +1,19 @@
 package dev.meander.server.rollback;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.Members;
 import dev.meander.wire.PairReport;
+import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What the whole cluster has told a starting server, none of it proof against its disk. It decides whether a write that
@@ -41,9 +46,19 @@ final class Answers {
                 .orElse(0);
     }
 
-    /** Whether each report that has been recorded has reached a server that answers. */
-    boolean includeEveryReport(Recorders recorders) {
-        return !recorders.areEnough(node -> !answers(node));
+    /**
+     * Whether each report that has been recorded has reached a server that answers. A disk that has joined since this one
+     * stopped has missed those reports, and one that has been replaced or given up may have been among their recorders.
+     */
+    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart) {
+        Set<Long> listed = listedAtStart.stream().map(Server::getId).collect(toSet());
+        Recorders recorders = new Recorders(holders.with(
+                listedAtStart.stream().filter(Answers::hasLeft).collect(toMap(Server::getId, Server::getZone))));
+        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node));
+    }
+
+    private static boolean hasLeft(Server server) {
+        return server.getState() == Server.State.REPLACED || server.getState() == Server.State.GONE;
     }
 
     /** Whether each write to this ground range is known to a server that answers, unless this server was one of a pair. */

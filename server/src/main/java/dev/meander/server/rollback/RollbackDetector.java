@@ -22,6 +22,7 @@ import dev.meander.wire.PairReport;
 import dev.meander.wire.Parted;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
+import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
 import java.util.Collection;
 import java.util.Collections;
@@ -53,6 +54,9 @@ public final class RollbackDetector {
 
         /** The servers that hold replicas. */
         ClusterQuorum holders();
+
+        /** The servers that this disk listed when it started, as they are listed now. Those that had left by then are omitted. */
+        List<Server> listedAtStart();
 
         /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
         boolean holdsForAllGround(Predicate<Members> test);
@@ -203,19 +207,19 @@ public final class RollbackDetector {
     }
 
     /**
-     * Whether the group's other voters rule out that this disk has lost the end of its log: one of them ran throughout
-     * and has vouched, and each of the rest has too, or had parted from this server.
+     * Whether the group's other voters rule out that this disk has lost the end of its log: one of them has a current
+     * sighting at first hand, and each of the rest has too, or had parted from this server.
      */
     public boolean rulesOutLossIn(Members group) {
         List<Long> others =
                 DiskPeers.votersOf(group).filter(node -> node != self).toList();
         List<Long> rest =
-                others.stream().filter(node -> !vouchedFirstHandBy(node)).toList();
+                others.stream().filter(node -> !isSightedFirstHandBy(node)).toList();
         return rest.size() < others.size() && hadPartedFrom(rest);
     }
 
-    /** Whether that node ran throughout and has vouched, so that it knew of every sync that it had been told of. */
-    boolean vouchedFirstHandBy(long node) {
+    /** Whether that node ran throughout and has testified, so that it knew of every sync that it had been told of. */
+    boolean isSightedFirstHandBy(long node) {
         Testimony testimony = testimonies.get(node);
         return testimony != null && isFirstHand(testimony);
     }
@@ -430,7 +434,7 @@ public final class RollbackDetector {
             changed |= sightings.record(batch);
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
             if (confirmed() && announcedParted.contains(from)) {
-                // The witnesses must know before anything is promised to it.
+                // The other peers must know before anything is promised to it.
                 announce(true);
             }
         }
@@ -624,7 +628,7 @@ public final class RollbackDetector {
         Answers answers = new Answers(self, testimonies);
         boolean lostPower = !current.isEmpty() && current.stream().allMatch(RollbackDetector::stoppedWithIt);
         return hasPairReports()
-                && answers.includeEveryReport(recorders())
+                && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !answers.showOpenPair()
                 && (lostPower || owner.holdsForAllGround(answers::speakFor));
     }

@@ -1,63 +1,77 @@
 /**
  * Detects a disk that has gone back in time: a restored copy, a lost tail of the log, or a machine restored with its
  * memory. Such a disk looks sound from inside, but has forgotten votes and acknowledgements that Raft relies on. So a
- * starting server takes part in nothing until other servers have vouched for its disk.
+ * starting server takes part in nothing until its disk is <em>confirmed</em>.
  *
- * <h2>The evidence</h2>
+ * <h2>Proof</h2>
  *
  * A server acknowledges nothing before a log sync, and every batch to a peer carries its count of syncs. Each server
  * keeps the highest count that it has seen of each other, its <em>sighting</em>. A disk whose count is below a sighting
- * is <em>outdated</em>. That proof is certain, but a peer that was down, paused or cut off has no proof to give, so its
- * silence on the matter means nothing.
+ * is <em>outdated</em>. Only confirmed servers are sighted, or an old copy could gain a sighting by starting twice.
  *
- * <p>To tell the two apart a server logs a numbered <em>beat</em> about once a second, while some peer answers it, and
- * tells all its peers of each. A sighting is <em>current</em> if it has the disk's last beat or nearly so. A peer that
- * lost touch earlier than that has an older one.
+ * <p>A home and the ground depend on each other without sharing a server. So a step says how far the disks of its home's
+ * voters have got, and its reply says so of the ground's. That is <em>hearsay</em>, and it is proof too. The leader that
+ * hears it puts it in its next entry, so exactly the replicas that hold what was done on that word have it. Nobody
+ * passes it on further. The ground refuses the steps of a leader that it knows to be outdated.
  *
- * <h2>When a disk is confirmed</h2>
+ * <h2>The rule</h2>
+ *
+ * Proof is certain, but its absence means nothing if the servers that have it are silent. So <b>a disk is confirmed once
+ * the servers that answer would know of any write that it lacks.</b> That is plain if every other voter of its ranges has
+ * answered, since whatever was committed with this disk's help was committed with one of them. With a voter silent, it
+ * waits {@code start.confirm-ms} for proof, and must then rule out that the two went on alone. Either its peers or the
+ * cluster can tell it so. If neither can, it waits for that voter, or for the operator to <em>vouch</em> for it.
+ *
+ * <h2>What peers know</h2>
+ *
+ * A server logs a numbered <em>beat</em> about once a second, while some peer answers it, and tells its voters of each.
+ * One with few voters adds <em>watchers</em>. A sighting is <em>current</em> if it has the disk's last beat or nearly so,
+ * and <em>at first hand</em> if the peer has run without a pause since. With each beat a server also names the voters that
+ * it has <em>parted</em> from, by not sighting them for two beats, and it says at once when it meets one again. One that
+ * stops in good order parts from all. A peer keeps the last word that either of two servers has said of the other, and
+ * saves it once it has outlived the server. Peers rule out later writes if
+ *
+ * <ul>
+ *   <li>every silent voter had parted from this disk without having seen it further on, and one current sighting is at
+ *       first hand or over half of the peers have one; or
+ *   <li>over half of the peers have current sightings and stopped when the server did, as in a loss of power.
+ * </ul>
+ *
+ * <h2>What the cluster knows</h2>
+ *
+ * Peers see the same whether two servers die together or are cut off together. A cluster of over four servers can tell,
+ * because two cannot go on without it:
  *
  * <ol>
- *   <li><b>Every other voter of its ranges has answered.</b> Whatever was committed with this disk's help was committed
- *       with one of them.
- *   <li><b>A peer has a current sighting at first hand:</b> it has run, without a pause, since it made the sighting. A
- *       disk that had gone on further would have told it so, unless the link between them broke just then.
- *   <li><b>More than half of its peers have current sightings.</b> This is for a loss of power, after which no sighting
- *       is at first hand. Had the disk gone on, all of those peers must have lost touch with it at the one moment that
- *       the copy was made. A server with few peers adds <em>watchers</em>, so that one dead server is not half of them.
+ *   <li>Every write is acknowledged by a ground leader. It does so only once all its voters have the entry, or once a
+ *       <em>pair report</em> is <em>recorded</em> that names a voter which has it, its <em>partner</em> ({@code
+ *       range.PairGate}, {@link dev.meander.server.rollback.PairReporter}).
+ *   <li>A report is recorded once a quorum has it ({@link dev.meander.server.rollback.Recorders}). It is renewed each beat
+ *       while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its partings.
+ *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
+ *       confirmed if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
+ *       most one that is silent, and (c) no report still pairs it with a silent server.
  * </ol>
  *
- * The last two apply only after {@code start.confirm-ms}, so that any peer with proof is heard first. Otherwise the
- * server waits, and says for whom. Only confirmed servers are sighted, or an old copy could gain a current sighting by
- * starting twice.
+ * Take an acknowledged write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
+ * it, by (b). If only a pair had it, one of the two answers, or else by (b) the pair is this server and a silent one. By
+ * (a) a server that answers has that pair's report, so by (c) a later report has ended the pair, and that has a count of
+ * this disk from after the write, which is proof. So a voter that answers has the entry. If the disk lacks the write as a
+ * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
+ * log, and no leader is elected without the entry.
  *
- * <h2>Partings</h2>
- *
- * A witness that is cut off sees what it would see if the server stopped, so a current sighting does not show that the
- * server did not go on with a voter that is now silent. So with each beat a server names the voters that it has
- * <em>parted</em> from, by not sighting them for two beats, and it says at once when it meets one again. A witness keeps
- * the last word that either of two servers has said of the other. The second rule, and the third, hold only if every
- * silent voter had parted from this disk, without having seen it further on. The exception is a majority that stopped
- * when the server did, as in a loss of power. A witness that outlives a server saves its partings, so that a restart
- * does not make it one of those. Where only a parting is missing, the operator may vouch in its place.
+ * <p>Servers that lose power keep only what they had saved. If no recorder outlived a report, the report does not count
+ * for (c), and if every current sighting is from a peer that stopped with this server, (b) is not needed. Otherwise
+ * every gradual loss of power would need an operator.
  *
  * <h2>Several old copies</h2>
  *
  * When all disks are set back to copies made one after another, the last few have nobody to prove them old. They may be
  * majorities of ranges that end at different moments, so that homes and ground disagree. But they prove the earlier ones
- * old. So a server that finds two old copies among its peers is confirmed only by a witness at first hand, and otherwise
+ * old. So a server that finds two old copies among its peers is confirmed only with a sighting at first hand, and otherwise
  * waits for a recovery, which compares homes and ground before anything is served. For that proof to be on the disk, each
- * batch of the log carries the sightings made since the last.
- *
- * <h2>Hearsay</h2>
- *
- * A home and the ground depend on each other without sharing a server. If all of the home's disks go back to before a
- * change whose steps the ground has, or the ground's to before steps that the home has logged as done, no peer has proof.
- * So a step says how far the disks of its home's voters have got, and its reply says so of the ground's. That is
- * <em>hearsay</em>. A leader logs it with its next batch and sends it on with its next entries, so it is on the disks
- * that hold what was done on that word. A range forgets an entry only if a majority of its disks has gone back, and the
- * hearsay proves each of those outdated. The range then waits for a recovery. A server that starts tells each server what
- * it has heard of it, and the ground refuses the steps of a leader that it knows to be outdated. Hearsay goes with every
- * batch of entries until the peer has confirmed it. The steps of a drop name the disks of all ranges that took its earlier ones.
+ * batch of the log carries the sightings and hearsay that are new. A server that starts without a sighting at first hand
+ * tells each server what it has heard of it, since those need not be peers and would never ask.
  *
  * <h2>The last syncs</h2>
  *
@@ -68,12 +82,13 @@
  *
  * <h2>The limit</h2>
  *
- * A copy is wrongly confirmed if (1) the peers that vouch lost touch with the server within a few beats of the copy's
- * making, (2) the server went on and was then set back to that copy, (3) every peer that saw it go on is away, and (4)
- * those had parted from it and came back unseen, or the peers that vouch lost power, or the operator is mistaken. So the server remembers whom it
- * went on without ({@code Absences}). If one of them returns with proof after the server has voted, the ranges may have
- * <em>forked</em>: each side holds writes that the other lacks. The one that returns is told so and refuses to run, so
- * that Raft does not overwrite its copy. In case it hears from their new leader first, no replica is overwritten or
- * deleted until its silent voters have been given time to speak ({@code Silences}).
+ * A copy that lacks acknowledged writes is confirmed if (1) the servers that answer lost touch with the server within a
+ * few beats of the copy's making, (2) the server went on and was then set back to that copy, (3) every server that saw it
+ * go on is away, and (4) those had parted from it and came back unseen, or the servers that answer lost power at that
+ * moment, or the operator is mistaken. So the server remembers whom it went on without ({@code Absences}). If one of them
+ * returns with proof after the server has voted, the ranges may have <em>forked</em>: each side holds entries that the
+ * other lacks. The one that returns is told so and refuses to run, so that Raft does not overwrite its copy. In case it
+ * hears from their new leader first, no replica is overwritten or deleted until its silent voters have been given time to
+ * speak ({@code Silences}).
  */
 package dev.meander.server.rollback;

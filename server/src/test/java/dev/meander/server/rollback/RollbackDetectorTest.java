@@ -95,6 +95,11 @@ class RollbackDetectorTest {
         }
 
         @Override
+        public List<dev.meander.wire.Server> listedAtStart() {
+            return List.of();
+        }
+
+        @Override
         public boolean holdsForAllGround(Predicate<Members> test) {
             return false;
         }
@@ -201,7 +206,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void aPeerThatRanThroughoutVouchesAmongOldCopiesToo() {
+    void aPeerThatRanThroughoutConfirmsAmongOldCopiesToo() {
         Server restarted = cluster(4);
         List<Image> older = servers.stream().map(Server::copy).toList();
         run(5);
@@ -219,7 +224,7 @@ class RollbackDetectorTest {
         assertThat(first.verdict()).isEqualTo(WAITING);
         run(1);
         assertThat(servers).allMatch(server -> server.verdict() == CONFIRMED);
-        assertThat(first.detector.vouchedFirstHandBy(1)).isFalse();
+        assertThat(first.detector.isSightedFirstHandBy(1)).isFalse();
     }
 
     @Test
@@ -256,7 +261,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void aPeerThatRanThroughoutVouchesAloneOnceTheOthersHaveHadTheirTime() {
+    void aPeerThatRanThroughoutConfirmsAloneOnceTheOthersHaveHadTheirTime() {
         Server first = cluster(3);
         servers.get(2).running = false;
         run(3);
@@ -267,7 +272,7 @@ class RollbackDetectorTest {
         assertThat(first.verdict()).isEqualTo(WAITING);
         run(2);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
-        assertThat(first.detector.vouchedFirstHandBy(1)).isTrue();
+        assertThat(first.detector.isSightedFirstHandBy(1)).isTrue();
     }
 
     @Test
@@ -296,7 +301,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void aServerThatNobodyHearsLogsNoBeatsAndSoCanStillBeVouchedFor() {
+    void aServerThatNobodyHearsLogsNoBeatsAndSoCanStillBeConfirmed() {
         Server first = cluster(3);
         servers.get(2).running = false;
         run(3);
@@ -458,11 +463,11 @@ class RollbackDetectorTest {
     }
 
     /** The first two go on by themselves, and stop. The others lose the second so long after the first, or before it. */
-    private Server setBackBehindItsWitnesses(int size, int secondsBetween) {
+    private Server setBackBehindItsPeers(int size, int secondsBetween) {
         Server first = cluster(size);
         Image copy = first.copy();
         for (long lost : secondsBetween < 0 ? List.of(1L, 0L) : List.of(0L, 1L)) {
-            servers.subList(2, size).forEach(witness -> broken.add(Set.of(witness.id, lost)));
+            servers.subList(2, size).forEach(peer -> broken.add(Set.of(peer.id, lost)));
             copy = lost == 0 ? first.copy() : copy;
             run(Math.abs(secondsBetween));
         }
@@ -475,8 +480,8 @@ class RollbackDetectorTest {
 
     @ParameterizedTest
     @CsvSource({"3, 0", "3, 5", "3, -5", "4, 0", "4, 5", "4, -5", "9, 0", "9, 5", "9, -5"})
-    void peersThatLostTwoWhichStillHeardEachOtherVouchForNeither(int size, int secondsBetween) {
-        Server first = setBackBehindItsWitnesses(size, secondsBetween);
+    void peersThatLostTwoWhichStillHeardEachOtherConfirmNeither(int size, int secondsBetween) {
+        Server first = setBackBehindItsPeers(size, secondsBetween);
         assertWaitsForTheSecond(first);
 
         servers.subList(2, size).forEach(Server::restart);
@@ -578,7 +583,7 @@ class RollbackDetectorTest {
         first.batchTo(2, true).setHello(true);
         deliver(first, first.signed(2));
         run(1);
-        assertThat(first.detector.vouchedFirstHandBy(2)).isFalse();
+        assertThat(first.detector.isSightedFirstHandBy(2)).isFalse();
 
         first.restart();
         run(10);
@@ -586,7 +591,7 @@ class RollbackDetectorTest {
     }
 
     @Test
-    void aServerThatIsToldOfNoBeatsIsNoWitness() {
+    void aServerThatIsToldOfNoBeatsConfirmsNothing() {
         Server first = cluster(4);
         Server stranger = servers.get(3);
         stranger.stranger = true;

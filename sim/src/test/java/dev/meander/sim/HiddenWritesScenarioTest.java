@@ -1,0 +1,232 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Result;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Tries to pass an old copy off as the disk of a server that died together with its peers. At the moment of the copy, the
+ * server is cut off from all but those peers. They take writes for a while and die, and the server returns on the copy.
+ * No write that was saved may then be missing from an answer.
+ */
+class HiddenWritesScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+    private static final Key GROUND = Stage.key(bike(0), PLACE);
+    private static final Key HOME = bike(0).stored().homeKey();
+
+    private final List<Name> saved = new ArrayList<>();
+    private Stage stage;
+    private World world;
+    /** The holders of the home: the one that is set back, the one that stays dead, and the third. */
+    private Machine restored;
+
+    private Machine partner;
+    private Machine third;
+    private boolean othersRestart;
+    private int written = 1000;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("hidden.seeds", 42));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noSavedWriteIsMissing(long seed) {
+        begin(seed, List.of(5, 6, 9, 12, 12, 12, 24).get((int) seed % 7), seed % 5 != 0);
+        List<Machine> dead = world.chance(0.5) ? List.of(partner) : zoneOf(partner);
+        Machine groundThird = world.chance(0.6) ? third : world.pick(zoneOf(third));
+        Machine groundFirst = world.chance(0.6) ? restored : world.pick(zoneOf(restored));
+        stage.place(GROUND, List.of(groundFirst, world.pick(dead), groundThird));
+        world.runFor(5 * SECONDS);
+        if (world.chance(0.4)) {
+            groundThird.stop(world.chance(0.5));
+            write(world.between(3 * SECONDS, 6 * SECONDS));
+        }
+        write(world.between(0, SECONDS));
+        long nanos = world.pick(List.of(10 * MILLIS, 300 * MILLIS, 2 * SECONDS, 4 * SECONDS, 12 * SECONDS));
+        othersRestart = world.chance(0.2);
+        hide(dead, world.chance(0.5), nanos);
+    }
+
+    /** They would go on once the third replica's lease has run out. */
+    @Test
+    void twoThatAreCutOffTogetherSaveNothing() {
+        begin(1, 12, true);
+        stage.place(GROUND, List.of(restored, partner, third));
+        leadAll(partner);
+        world.runFor(5 * SECONDS);
+        hide(List.of(partner), true, 4 * SECONDS);
+        assertThat(saved).isEmpty();
+        assertThat(restored.host().confirmed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoThatHadGoneOnWithoutTheThirdAreWaitedFor(boolean othersRestart) {
+        begin(1, 12, true);
+        this.othersRestart = othersRestart;
+        stage.place(GROUND, List.of(restored, partner, third));
+        leadAll(partner);
+        third.stop(true);
+        write(4 * SECONDS);
+        saved.clear();
+        hide(List.of(partner), true, 300 * MILLIS);
+        assertThat(saved).isNotEmpty();
+        assertThat(restored.host().diskState().getVouchable()).isTrue();
+    }
+
+    @Test
+    void theGroundKnowsOfAWriteThatOnlyItsHomeHasForgotten() {
+        begin(1, 12, true);
+        List<Machine> others = List.of(otherIn(restored), partner, otherIn(third));
+        stage.place(GROUND, others);
+        stage.cluster.network.separate(List.of(third.computer), List.of(partner.computer, restored.computer));
+        world.runFor(5 * SECONDS);
+        hide(List.of(partner), false, 300 * MILLIS);
+        assertThat(saved).isNotEmpty();
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    @Test
+    void theWriteMayBeKnownOnlyToGroundThatIsDead() {
+        begin(1, 12, true);
+        List<Machine> ground = List.of(otherIn(restored), otherIn(partner), otherIn(third));
+        stage.place(GROUND, ground);
+        ground.getLast().stop(true);
+        stage.cluster.network.separate(List.of(third.computer), List.of(partner.computer, restored.computer));
+        write(4 * SECONDS);
+        saved.clear();
+        hide(List.of(partner, ground.get(0), ground.get(1)), true, 300 * MILLIS);
+        assertThat(saved).isNotEmpty();
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    /** They record each other's reports. */
+    @Test
+    void aQuorumThatIsCutOffIsWaitedFor() {
+        begin(1, 6, true);
+        stage.place(GROUND, List.of(restored, partner, third));
+        leadAll(partner);
+        world.runFor(5 * SECONDS);
+        hide(List.of(partner, otherIn(partner), otherIn(restored)), true, 5 * SECONDS);
+        assertThat(saved).isNotEmpty();
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    private void begin(long seed, int servers, boolean followersRead) {
+        stage = new Stage(
+                seed,
+                servers,
+                Map.of(
+                        "range.max-items", "100000",
+                        "repair.after-ms", "600000",
+                        "reads.followers", followersRead ? "1" : "0"));
+        world = stage.world;
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        List<Machine> holders = new ArrayList<>(stage.cluster.holders(stage.cluster.rangeOf(HOME)));
+        Collections.shuffle(holders, world.random());
+        restored = holders.get(0);
+        partner = holders.get(1);
+        third = holders.get(2);
+    }
+
+    private void leadAll(Machine leader) {
+        stage.lead(GROUND, leader);
+        stage.lead(HOME, leader);
+    }
+
+    private List<Machine> zoneOf(Machine one) {
+        return stage.cluster.machines.stream()
+                .filter(machine -> machine.zone().equals(one.zone()))
+                .toList();
+    }
+
+    private Machine otherIn(Machine one) {
+        return zoneOf(one).stream().filter(machine -> machine != one).findAny().orElseThrow();
+    }
+
+    /** New items of the one home, at the one place. */
+    private void write(long nanos) {
+        Span home = Wire.span(stage.cluster.rangeOf(HOME));
+        for (long end = world.now() + nanos; world.now() < end; world.runFor(Math.min(nanos / 2, 50 * MILLIS))) {
+            written = IntStream.iterate(written + 1, number -> number + 1)
+                    .filter(number -> home.contains(bike(number).stored().homeKey()))
+                    .findFirst()
+                    .orElseThrow();
+            Name name = bike(written);
+            stage.client.write(List.of(Edit.put(name, PLACE)), outcomes -> {
+                if (outcomes.getFirst().saved()) {
+                    saved.add(name);
+                }
+            });
+        }
+    }
+
+    private void hide(List<Machine> dead, boolean deadCutOffToo, long nanos) {
+        List<Machine> inside = new ArrayList<>(dead);
+        inside.add(restored);
+        List<Computer> outside = stage.cluster.machines.stream()
+                .filter(machine -> !inside.contains(machine))
+                .map(machine -> machine.computer)
+                .toList();
+        List<Machine> cutOff = deadCutOffToo ? inside : List.of(restored);
+        Runnable heal = stage.cluster.network.separate(
+                cutOff.stream().map(machine -> machine.computer).toList(), outside);
+        DiskImage copy = restored.drive.image.copy();
+        write(nanos);
+        inside.forEach(machine -> machine.stop(true));
+        restored.restore(copy);
+        // The client must not repeat what was lost.
+        List<Name> owed = List.copyOf(saved);
+        stage.cluster.network.resetLinks(1);
+        heal.run();
+        world.runFor(othersRestart ? 6 * SECONDS : world.between(0, 6 * SECONDS));
+        if (othersRestart) {
+            stage.cluster.running().forEach(machine -> machine.stop(true));
+        }
+        stage.cluster.machines.stream()
+                .filter(machine -> !machine.up() && !dead.contains(machine))
+                .forEach(Machine::start);
+        world.runFor(15 * SECONDS);
+        saved.retainAll(owed);
+
+        Result search = stage.client.readNow(Question.search(new Area.Circle(PLACE, 1)));
+        if (search.error() == null) {
+            assertThat(search.hits())
+                    .extracting(hit -> hit.item().id())
+                    .containsAll(owed.stream().map(Name::id).toList());
+        }
+        for (Name name : owed.subList(Math.max(0, owed.size() - 3), owed.size())) {
+            Result get = stage.client.readNow(Question.get(name));
+            assertThat(get.error() != null || get.hits().size() == 1)
+                    .as("an error, or %s", name)
+                    .isTrue();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Computer;
+import dev.meander.wire.DiskProgress;
+import dev.meander.wire.PeerBatch;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What it costs to find out old copies of disks must not grow with the cluster. */
+class RollbackCostScenarioTest {
+    private static final int WRITES = 1000;
+
+    @Test
+    void theHearsayOfAWriteDoesNotGrowWithTheCluster() {
+        assertThat(hearsayBytesOfAWrite(96)).isLessThan(1.2 * hearsayBytesOfAWrite(24));
+    }
+
+    @Test
+    void aRestartChangesOnlyTheTokensOfFellowVotersAndGreetsFewOthers() {
+        Stage stage = loaded(48);
+        Machine restarted = stage.cluster.machines.getLast();
+        Set<Computer> voters = stage.cluster.ranges(Span.ALL).stream()
+                .map(stage.cluster::holders)
+                .filter(holders -> holders.contains(restarted))
+                .flatMap(List::stream)
+                .map(machine -> machine.computer)
+                .collect(Collectors.toSet());
+        Map<Computer, Long> tokens = new HashMap<>();
+        Set<Computer> changed = new HashSet<>();
+        Set<Computer> greeted = new HashSet<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (message.hasPeer()) {
+                long token = message.getPeer().getStartsMet();
+                if (tokens.computeIfAbsent(from, _ -> token) != token) {
+                    changed.add(from);
+                }
+                if (message.getPeer().getHello() && from == restarted.computer) {
+                    greeted.add(to);
+                }
+            }
+        });
+        stage.world.runFor(2 * SECONDS);
+        restarted.stop(false);
+        stage.world.runFor(2 * SECONDS);
+        restarted.start();
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(restarted.host().confirmed()).isTrue();
+        assertThat(voters).hasSizeLessThan(24);
+        assertThat(changed).isEqualTo(voters);
+        assertThat(greeted).hasSizeLessThan(12);
+    }
+
+    private static double hearsayBytesOfAWrite(int servers) {
+        Stage stage = loaded(servers);
+        AtomicLong bytes = new AtomicLong();
+        stage.cluster.network.tap((_, _, message) -> bytes.addAndGet(hearsayIn(message.getPeer())
+                .mapToLong(DiskProgress::getSerializedSize)
+                .sum()));
+        IntStream.range(0, WRITES).forEach(number -> stage.put(bike(WRITES + number), Town.onEarth(stage.world)));
+        assertThat(bytes.get()).isPositive();
+        return (double) bytes.get() / WRITES;
+    }
+
+    private static Stream<DiskProgress> hearsayIn(PeerBatch batch) {
+        return Stream.concat(
+                batch.getHearsayList().stream(),
+                batch.getRaftList().stream()
+                        .flatMap(message -> message.getEntriesList().stream())
+                        .flatMap(entry -> entry.getHearsayList().stream()));
+    }
+
+    private static Stage loaded(int servers) {
+        Stage stage = new Stage(1, servers, Map.of("range.max-items", "40", "merge.after-ms", "3600000"));
+        IntStream.range(0, WRITES).forEach(number -> stage.put(bike(number), Town.onEarth(stage.world)));
+        stage.rest();
+        stage.world.runFor(5 * SECONDS);
+        return stage;
+    }
+}
