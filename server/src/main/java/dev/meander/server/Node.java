@@ -91,7 +91,8 @@ public final class Node {
         this.config = config;
         this.loop = loop;
         this.network = network;
-        SavedState saved = SavedState.read(disk.recover(), loop.random());
+        Disk.Recovered recovered = disk.recover();
+        SavedState saved = SavedState.read(recovered, loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
         map.learn(saved.servers());
         map.setElectionMs((int)
@@ -125,7 +126,7 @@ public final class Node {
         this.drops = new DropService(shared, replicas, writes::logDone);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
-        this.host = new NodeHost(config, shared, replicas, writes, relay, stopping);
+        this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host);
         this.maps = new MapService(host);
@@ -226,7 +227,7 @@ public final class Node {
         replicas.tick();
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
-        barriers.tick(loop.nanos());
+        barriers.tick();
         relay.tick(loop.nanos());
         cluster.tick();
         maps.tick();

@@ -40,6 +40,7 @@ final class NodeHost implements Host {
     private final Relay relay;
     private final Node.Owner owner;
     private final CatchUp catchUp;
+    private final boolean lostWrites;
     private long savedCluster;
 
     NodeHost(
@@ -48,13 +49,15 @@ final class NodeHost implements Host {
             Replicas replicas,
             WriteService writes,
             Relay relay,
-            Node.Owner owner) {
+            Node.Owner owner,
+            boolean lostWrites) {
         this.config = config;
         this.services = services;
         this.replicas = replicas;
         this.writes = writes;
         this.relay = relay;
         this.owner = owner;
+        this.lostWrites = lostWrites;
         this.catchUp = new CatchUp(services, replicas);
         this.savedCluster = replicas.persistence().cluster();
     }
@@ -159,7 +162,7 @@ final class NodeHost implements Host {
 
     @Override
     public DiskState diskState() {
-        DiskState.Builder state = replicas.rollback.state().toBuilder();
+        DiskState.Builder state = replicas.rollback.state().toBuilder().setLostWrites(lostWrites);
         replicas.all().stream().filter(Replica::isQuarantined).forEach(replica -> state.addQuarantined(replica.id()));
         replicas.all().stream().filter(replicas.admin()::isSealed).forEach(replica -> state.addSealed(replica.id()));
         return state.build();

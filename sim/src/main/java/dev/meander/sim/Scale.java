@@ -15,6 +15,7 @@ import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.BarrierCommands;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
@@ -147,6 +148,18 @@ final class Scale {
         out.printf("the answers held all %d items that they owed%n", cluster.history.check());
     }
 
+    private void holdBarrier() {
+        BarrierCommands script = new BarrierCommands(cluster);
+        Meter meter = new Meter(cluster);
+        long id = script.begin(300);
+        report(meter.finish("snapshot begin"));
+        phase("in the barrier", 10);
+        meter = new Meter(cluster);
+        script.end(id);
+        report(meter.finish("snapshot end"));
+        phase("after the barrier", 10);
+    }
+
     /** Until its successor has heard from all the others. */
     private void loseControlLeader(SimClient client) {
         cluster.running().stream()
@@ -225,6 +238,7 @@ final class Scale {
         save(client, items);
         phase("after the import", 10);
         query(client, towns);
+        holdBarrier();
 
         Meter meter = new Meter(cluster);
         for (int started = 0; started < clients; started += CLIENTS_AT_A_TIME) {

@@ -5,8 +5,6 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
-import dev.meander.geo.Span;
-import dev.meander.protocol.Wire;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
@@ -19,7 +17,6 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,21 +52,20 @@ class KeptRowLimitsScenarioTest {
         stage.place(Stage.key(BIKE, PARIS), late);
         stage.place(Stage.key(BIKE, LYON), late);
         stage.place(Key.CONTROL, late);
-        stage.cluster
-                .ranges(Span.HOMES)
-                .forEach(home -> stage.place(Wire.span(home).start(), late));
+        stage.placeHomes(late);
         // Until the replicas that were moved have left nothing behind.
         stage.world.runFor(40 * SECONDS);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anItemIsKeptThoughClientsWriteBeforeTheRecovery(boolean writeMuch) {
+    void aSalvageListsTheItemThatWritesBeforeItHaveDisplaced(boolean writeMuch) {
         snapshot(early);
         stage.put(BIKE, SYDNEY);
         stage.world.runFor(2 * SECONDS);
         early.forEach(machine -> machine.stop(true));
-        // One at a time, so that a peer vouches for each, and their ranges serve.
+        stage.world.runFor(5 * SECONDS);
+        // One at a time, and not with those, so that a peer vouches for each, and their ranges serve.
         for (Machine machine : late) {
             machine.stop(true);
             machine.start();
@@ -90,17 +86,12 @@ class KeptRowLimitsScenarioTest {
         recoverTheBike(writeMuch);
     }
 
-    private void recoverTheBike(boolean isKnownToBeLost) {
-        Operator operator = new Operator(stage.cluster);
-        var gone = operator.recover().gone().first();
+    private void recoverTheBike(boolean isLost) {
+        var findings = new Operator(stage.cluster).recover();
         List<Name> left = everything();
-        if (isKnownToBeLost) {
-            KnownIssue.shows(
-                    "what is left", () -> assertThat(left).as("what is left").contains(BIKE));
-            assertThat(gone).containsExactly(BIKE.stored());
-        } else {
-            assertThat(left).contains(BIKE);
-        }
+        assertThat(findings.restored().needSalvage()).isTrue();
+        assertThat(left.contains(BIKE)).isNotEqualTo(isLost);
+        assertThat(findings.gone().first()).isEqualTo(isLost ? List.of(BIKE.stored()) : List.of());
     }
 
     /** And the planner's orders, so that the ranges stay where they are. */

@@ -43,6 +43,7 @@ class SimulationTest {
             "detours",
             "disaster.items-lost",
             "disaster.items-owed",
+            "snapshots.restored",
             "disk.damaged",
             "disk.restored",
             "disk.wiped",

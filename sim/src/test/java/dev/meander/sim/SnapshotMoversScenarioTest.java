@@ -25,7 +25,6 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.RangeMeta;
@@ -253,16 +252,16 @@ class SnapshotMoversScenarioTest {
     }
 
     @Test
-    void anItemIsKeptThoughTheSnapshotsSpanMoreThanTheRetention() {
+    void aSalvageListsWhatSnapshotsThatSpanMoreThanTheRetentionLack() {
         arrange(false);
         snapshot(early);
         moveAll();
         stage.world.runFor(70 * SECONDS);
         restore();
-        new Operator(stage.cluster).recover();
+        Findings findings = new Operator(stage.cluster).recover();
 
-        Map<Name, Hit> left = everything();
-        KnownIssue.shows("the bikes", () -> assertThat(left).as("the bikes").hasSize(BIKES));
+        assertThat(findings.restored().needSalvage()).isTrue();
+        assertThat(findings.gone().count()).isEqualTo(BIKES);
     }
 
     /** Paris is revived, and copied to two other servers, with 42 MB of kept rows. */
@@ -715,17 +714,7 @@ class SnapshotMoversScenarioTest {
         // Until the replicas that were moved have left nothing behind.
         stage.world.runFor(40 * SECONDS);
         stage.place(Key.CONTROL, late);
-        List<Machine> homes = homesAreEarly ? early : late;
-        // A home may split, or finish an earlier move, meanwhile.
-        int rounds = 0;
-        do {
-            assertThat(++rounds).as("rounds of placing the homes").isLessThan(100);
-            stage.cluster
-                    .ranges(Span.HOMES)
-                    .forEach(home -> stage.place(Wire.span(home).start(), homes));
-            stage.world.runFor(2 * SECONDS);
-        } while (!stage.cluster.ranges(Span.HOMES).stream()
-                .allMatch(home -> homes.containsAll(stage.cluster.holders(home))));
+        stage.placeHomes(homesAreEarly ? early : late);
     }
 
     /** By puts and by patches. */

@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Versions;
 import dev.meander.protocol.Wire;
@@ -148,6 +149,16 @@ final class Stage {
             }
             return extra.isEmpty();
         });
+    }
+
+    /** Likewise for every home. One may split, or finish an earlier move, meanwhile. */
+    void placeHomes(List<Machine> targets) {
+        int rounds = 0;
+        do {
+            assertThat(++rounds).as("rounds of placing the homes").isLessThan(100);
+            cluster.ranges(Span.HOMES).forEach(home -> place(Wire.span(home).start(), targets));
+            world.runFor(2 * World.SECONDS);
+        } while (!cluster.ranges(Span.HOMES).stream().allMatch(home -> targets.containsAll(cluster.holders(home))));
     }
 
     /** Moves the key's range onto servers that hold none of it now. */

@@ -14,13 +14,10 @@ import dev.meander.wire.Barrier;
 import dev.meander.wire.BarrierReply;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.BarrierRequest.Step;
-import dev.meander.wire.ClusterStatus;
-import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply;
-import dev.meander.wire.StatusRequest;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -34,7 +31,6 @@ public final class BarrierService {
     private static final long CONFIRM_NANOS = 1_000_000_000L;
 
     private static final Logger LOG = LoggerFactory.getLogger(BarrierService.class);
-    private static final long ASK_NANOS = 2_000_000_000L;
 
     private final Services services;
     private final Replicas replicas;
@@ -43,7 +39,6 @@ public final class BarrierService {
     /** This process may run on a restored disk whose marks a recovery will need. */
     private boolean mayBeRestored = true;
 
-    private long askedNanos = Long.MIN_VALUE / 2;
     private long lapsed;
 
     /** {@code logDone} has the home of that id log its finished changes now. */
@@ -64,20 +59,19 @@ public final class BarrierService {
         }
     }
 
-    public void tick(long nowNanos) {
+    public void tick() {
         for (Replica replica : replicas.all()) {
             Barrier barrier = replica.descriptor().getBarrier();
             if (Barriers.isInForce(replica.descriptor())
                     && services.clock().now() >= barrier.getDeadline()
                     && replica.leadership().isPresent()) {
-                lapse(replica, barrier.getId(), nowNanos);
+                lapse(replica, barrier.getId());
             }
         }
     }
 
-    private void lapse(Replica replica, long id, long nowNanos) {
-        if (mayBeRestored) {
-            askWhetherAllServe(nowNanos);
+    private void lapse(Replica replica, long id) {
+        if (mayBeRestored && !replicas.vigil.hasSeenAllServe()) {
             return;
         }
         if (lapsed != id) {
@@ -85,21 +79,6 @@ public final class BarrierService {
             LOG.warn("snapshot barrier {} has lapsed without `meander snapshot end`, so writes go on", id);
         }
         propose(replica, Barrier.newBuilder().setId(id));
-    }
-
-    private void askWhetherAllServe(long nowNanos) {
-        String own = services.addressOf(services.node());
-        if (own == null || nowNanos - askedNanos < ASK_NANOS) {
-            return;
-        }
-        askedNanos = nowNanos;
-        Message.Builder request = Message.newBuilder()
-                .setControl(ControlRequest.newBuilder()
-                        .setStatus(StatusRequest.newBuilder().setWithoutRanges(true)));
-        services.calls().call(own, request, ASK_NANOS, reply -> {
-            ClusterStatus status = reply.getControlReply().getStatus();
-            mayBeRestored &= !(status.getCurrent() && status.getServing());
-        });
     }
 
     /** Does nothing while another change of the descriptor is under way. A merge applies only to the generations that it was agreed for. */

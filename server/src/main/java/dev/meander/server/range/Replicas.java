@@ -68,6 +68,7 @@ public final class Replicas {
     private final BlockGuide guide;
     private final Quarantine quarantine = new Quarantine();
     public final Strain strain;
+    public final Vigil vigil;
     private final SnapshotSender snapshotSender;
 
     private final SnapshotReceiver snapshotReceiver;
@@ -108,7 +109,7 @@ public final class Replicas {
         this.residency = new Residency(services, table, persistence, disk);
         this.strain = new Strain(services, table, peers, residency);
         this.snapshotSender = new SnapshotSender(services, persistence);
-        Vigil vigil = new Vigil(
+        this.vigil = new Vigil(
                 services, () -> table.overlapping(Span.GROUND).stream().map(Replica::state));
         this.keptOnFullDisk = new KeptOnFullDisk(services, table, rollback, vigil, disk);
         ReplicaHost.Parts parts = new ReplicaHost.Parts(

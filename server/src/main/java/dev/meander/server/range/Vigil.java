@@ -9,11 +9,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Keeps the ground that a server leads from forgetting notes, and its lingering {@link Remnants} from being erased, from its start until it has seen the whole cluster serve. The
- * start may be a restore from snapshots. A recovery then needs the notes and the rows that they keep, however late it is run.
- * That is given up once writes have left too many of them.
+ * Lasts from a server's start until it has seen the whole cluster serve. Disks may have been lost or restored while it was
+ * down, and a recovery then needs what this server has, however late it is run.
  */
-final class Vigil {
+public final class Vigil {
     private static final long ASK_NANOS = 2_000_000_000L;
 
     /** Of the room for notes. So no move is ever refused for the sake of this. */
@@ -22,25 +21,39 @@ final class Vigil {
     private final Services services;
     private final Supplier<Stream<RangeState>> ground;
     private long askedNanos = Long.MIN_VALUE / 2;
-    private boolean over;
+    private boolean allServed;
+    private long weighedNanos = Long.MIN_VALUE / 2;
+    private boolean outOfRoom;
 
     Vigil(Services services, Supplier<Stream<RangeState>> ground) {
         this.services = services;
         this.ground = ground;
     }
 
-    /** First asked when a retention has passed, by when old disks have been found out. */
+    /** If not, it asks again from time to time. */
+    public boolean hasSeenAllServe() {
+        long now = services.loop().nanos();
+        if (!allServed && now - askedNanos >= ASK_NANOS) {
+            askedNanos = now;
+            askForStatus();
+        }
+        return allServed;
+    }
+
+    /**
+     * Whether the ground may forget notes, and the rows that they keep. It also may once writes have left too many of them.
+     * First asked when a retention has passed, by when old disks have been found out.
+     */
     boolean isOver() {
         long now = services.loop().nanos();
-        if (!over && now - askedNanos >= ASK_NANOS) {
-            askedNanos = now;
-            over = ground.get()
+        if (!allServed && !outOfRoom && now - weighedNanos >= ASK_NANOS) {
+            weighedNanos = now;
+            outOfRoom = ground.get()
                             .mapToLong(state -> state.noteBytes() + state.keptBytes())
                             .sum()
                     > services.settings().noteBytes() / ROOM_SHARE;
-            askForStatus();
         }
-        return over;
+        return outOfRoom || hasSeenAllServe();
     }
 
     private void askForStatus() {
@@ -51,7 +64,7 @@ final class Vigil {
                             .setStatus(StatusRequest.newBuilder().setWithoutRanges(true)));
             services.calls().call(own, request, ASK_NANOS, reply -> {
                 ClusterStatus status = reply.getControlReply().getStatus();
-                over |= status.getCurrent() && status.getServing();
+                allServed |= status.getCurrent() && status.getServing();
             });
         }
     }

@@ -17,6 +17,7 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Whether a plan takes some range from a disk that has gone back in time, and if so whether all ranges are of one moment.
@@ -98,15 +99,25 @@ public record RestoredDisks(long barrier, String misfit) {
                 .filter(copy -> copy.getRange().getId() == best.getRange().getId()
                         && copy.getLastTerm() == best.getLastTerm()
                         && copy.getLastIndex() == best.getLastIndex())
-                .allMatch(copy -> isRestored(copy, surveyOf(copy, census)));
+                .allMatch(copy -> isRestored(copy, census));
     }
 
     /** Nobody can prove the last of several restored disks old. It is known by the others, and by the lack of a witness. */
-    private static boolean isRestored(Copy copy, Survey server) {
-        DiskState disk = server.getDisk();
-        return copy.getFolder().isEmpty()
-                ? disk.getAmongOldCopies() || (disk.getVerdict() == DiskState.Verdict.OUTDATED && !disk.getLostWrites())
-                : server.getRestoredFoldersList().contains(copy.getFolder());
+    private static boolean isRestored(Copy copy, Census census) {
+        Survey server = surveyOf(copy, census);
+        if (!copy.getFolder().isEmpty()) {
+            return server.getRestoredFoldersList().contains(copy.getFolder());
+        }
+        return isProvedRestored(server)
+                || (server.getDisk().getAmongOldCopies()
+                        && Stream.concat(census.answers().values().stream(), census.returned().values().stream())
+                                .anyMatch(RestoredDisks::isProvedRestored));
+    }
+
+    /** A damaged log makes a disk outdated too. */
+    private static boolean isProvedRestored(Survey server) {
+        return server.getDisk().getVerdict() == DiskState.Verdict.OUTDATED
+                && !server.getDisk().getLostWrites();
     }
 
     private static Survey surveyOf(Copy copy, Census census) {
