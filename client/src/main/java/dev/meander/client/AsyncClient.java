@@ -210,7 +210,7 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     /**
-     * Deletes every item of a layer, and gives how many there were. An item that is put meanwhile may stay. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers go on with it; call it until it succeeds before you fill the layer again.
+     * Deletes every item of a layer, and gives how many there were. Writes of the layer wait meanwhile. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers may go on with it; call it until it succeeds before you fill the layer again.
      */
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {

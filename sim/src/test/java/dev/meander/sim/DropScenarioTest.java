@@ -216,6 +216,11 @@ class DropScenarioTest extends DropScenarios {
 
         assertThat(steps).isNotEmpty();
         steps.forEach(step -> deliver(stage, step));
+        // The ground then has only what its disks have.
+        stage.world.runFor(2 * World.SECONDS);
+        stage.cluster.machines.subList(6, 9).forEach(machine -> machine.stop(false));
+        stage.cluster.machines.subList(6, 9).forEach(Machine::start);
+        stage.world.runFor(10 * World.SECONDS);
 
         assertThat(bikes(stage)).hasSize(BIKES);
         assertRefillStays(stage);

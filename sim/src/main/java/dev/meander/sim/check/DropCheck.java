@@ -33,12 +33,15 @@ final class DropCheck {
                 .filter(change -> change.version != 0)
                 .sorted(Comparator.comparingLong(change -> change.version))
                 .toList();
+        long firstHidden = item.changes.stream()
+                .filter(change -> change.isHidden() && !change.drop)
+                .mapToLong(change -> change.begin)
+                .min()
+                .orElse(Long.MAX_VALUE);
         for (int i = 1; i < applied.size(); i++) {
             Change before = applied.get(i - 1);
             Change after = applied.get(i);
-            boolean adjacent = after.saved()
-                    && item.changes.stream()
-                            .noneMatch(other -> other.isHidden() && !other.drop && other.begin <= after.end);
+            boolean adjacent = after.saved() && after.end < firstHidden;
             if (adjacent && after.existed) {
                 uncut.add(Range.closedOpen(before.version, after.version));
             } else if (adjacent && !before.state.mayBeAbsentBy(after.end)) {

@@ -14,6 +14,9 @@ final class Timeline {
     final List<Change> changes = new ArrayList<>();
     private final Name name;
 
+    /** Those that have succeeded, once it is resolved. */
+    private List<Change> drops = List.of();
+
     Timeline(Name name) {
         this.name = name;
         Change nothing = new Change(0, name, null, 0, Change.Condition.NONE, Details.NONE, -2);
@@ -51,6 +54,7 @@ final class Timeline {
 
     /** Works out the state after each write, from what is known of their order. */
     void resolve() {
+        drops = changes.stream().filter(change -> change.drop && change.saved()).toList();
         List<Change> known = changes.stream()
                 .filter(change -> change.version != 0)
                 .sorted(Comparator.comparingLong(change -> change.version))
@@ -94,9 +98,7 @@ final class Timeline {
 
     /** Whether a drop that had ended by that time has surely deleted what the change left, however it was patched. */
     private boolean isDroppedBy(long time, Change change) {
-        return !change.isDelete()
-                && changes.stream()
-                        .anyMatch(drop -> drop.drop && drop.saved() && drop.end < time && change.putBy < drop.begin);
+        return !change.isDelete() && drops.stream().anyMatch(drop -> drop.end < time && change.putBy < drop.begin);
     }
 
     /** The one before it by version, and those that nobody saw and that may have come between the two. */
