@@ -81,7 +81,9 @@ class ExpiryScenarioTest {
 
         long later = stage.world.now();
         write(stage, 2, null, 40);
-        restartAll(stage, () -> {});
+        stage.cluster.machines.forEach(machine -> machine.stop(false));
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
         assertGoes(stage, 2, later + 40 * SECONDS);
 
         leaping.forEach(machine -> machine.computer.jumpWallClock(-leapSeconds * SECONDS));

@@ -12,9 +12,11 @@ import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +147,56 @@ class HomeTimeScenarioTest {
                 .satisfies(
                         item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(34), Duration.ofSeconds(36)));
         assertGoes(stage, due);
+    }
+
+    @Test
+    void aRecoveryLosesNoTimeIfOnlyDisksWereLost() {
+        Stage stage = stage(3);
+        long due = put(stage, 0, 200);
+        stage.world.runFor(5 * SECONDS);
+        List<Machine> wiped = stage.cluster.machines.subList(0, 2);
+        wiped.forEach(machine -> machine.stop(false));
+        wiped.forEach(Machine::wipe);
+        stage.world.runFor(30 * SECONDS);
+        wiped.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+
+        assertTimeLeft(stage, 0, due);
+        assertGoes(stage, due);
+    }
+
+    /** The home's copy is from before the write, and before most machines rebooted. Its own clocks have run on. */
+    @Test
+    void aDeadlineThatARecoveryTakesFromTheGroundIsNotEarly() {
+        Stage stage = stage(7);
+        List<Machine> holders = stage.cluster.machines.subList(0, 3);
+        List<Machine> others = stage.cluster.machines.subList(3, 7);
+        put(stage, 0, 1000);
+        stage.place(HOME, holders);
+        stage.world.runFor(12 * SECONDS);
+        holders.forEach(machine -> machine.stop(false));
+        others.forEach(machine -> machine.stop(true));
+        stage.world.runFor(40 * SECONDS);
+        DiskImage old = holders.getFirst().drive.image.copy();
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+        stage.world.runFor(10 * SECONDS);
+        stage.place(Stage.key(bike(0), stage.town.place()), others.subList(0, 3));
+        stage.place(HOME, holders);
+        long due = put(stage, 0, 200);
+        stage.world.runFor(SECONDS);
+        holders.forEach(machine -> machine.stop(false));
+        holders.forEach(Machine::wipe);
+        holders.getFirst().restore(old);
+        holders.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        new Operator(stage.cluster).recover();
+
+        Question all = Question.search(stage.town.whole());
+        stage.world.runFor(due - 10 * MILLIS - stage.world.now());
+        assertThat(read(stage, all)).hasSize(1);
+        stage.world.runFor(100 * SECONDS);
+        assertThat(read(stage, all)).isEmpty();
     }
 
     @ParameterizedTest

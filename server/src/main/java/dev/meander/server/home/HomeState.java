@@ -518,11 +518,7 @@ public final class HomeState implements RangeState {
 
     private void mend(HomeMend mend, Changes changes) {
         if (mend.getSetBack() && mend.getRowsList().stream().anyMatch(place -> place.getDeadlineMs() != 0)) {
-            // These were counted by clocks that the copy may not know. Its own stop, at the time that has the known
-            // skew.
-            time = expiring == 0
-                    ? HomeTime.getDefaultInstance()
-                    : time.toBuilder().clearClocks().build();
+            time = Skew.beforeMend(time, expiring > 0);
         }
         for (Place place : mend.getRowsList()) {
             ItemName name = ItemName.of(place.getName());

@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.meander.wire.HomeTime;
 import dev.meander.wire.UptimeReply;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The uptimes that one round of a {@link Timekeeper} has gathered, and what they say of the home's time. Instants are by
@@ -24,9 +25,11 @@ final class Readings {
     private record Reading(UptimeReply reply, long received) {}
 
     private final long began;
+    private final Set<Long> voters;
     private final Map<Long, Reading> byNode = new HashMap<>();
 
-    Readings(long began) {
+    Readings(Set<Long> voters, long began) {
+        this.voters = voters;
         this.began = began;
     }
 
@@ -34,8 +37,8 @@ final class Readings {
         byNode.put(node, new Reading(reply, now));
     }
 
-    Set<Long> heardOf(Set<Long> nodes) {
-        return Sets.intersection(nodes, byNode.keySet()).immutableCopy();
+    Set<Long> heardVoters() {
+        return Sets.intersection(voters, byNode.keySet()).immutableCopy();
     }
 
     /**
@@ -61,16 +64,17 @@ final class Readings {
         return read(time).stream().mapToLong(clock -> least(clock, now)).reduce(time.getReachedMs(), Math::max);
     }
 
-    /** Whether most of the clocks have been read, and none of those is surely far behind another. */
+    /** Whether the clocks can be gone by: most have been read, and none of those is surely far behind another. */
     boolean agree(HomeTime time, long now) {
         List<HomeTime.Clock> read = read(time);
         long latest = latest(time, now);
-        return read.size() > time.getClocksCount() / 2
+        return !time.getMended()
+                && read.size() > time.getClocksCount() / 2
                 && read.stream().allMatch(clock -> shown(clock) + now - began >= latest - SPREAD_MILLIS);
     }
 
-    /** Whether the clocks are those of these servers, in the boots that have answered. */
-    boolean areOf(HomeTime time, Collection<Long> voters) {
+    /** Whether the clocks are those of the voters, in the boots that have answered. */
+    boolean fit(HomeTime time) {
         return time.getClocksCount() == voters.size()
                 && time.getClocksList().stream()
                         .allMatch(clock -> voters.contains(clock.getNode())
@@ -78,13 +82,13 @@ final class Readings {
     }
 
     /**
-     * Gives each of these servers a clock. Those that have been read show this time at their readings. The others keep
+     * Gives each voter a clock. Those that have been read show this time at their readings. The others keep
      * theirs, if they had any.
      */
-    HomeTime set(HomeTime old, Collection<Long> voters, long millis) {
+    HomeTime set(HomeTime old, long millis) {
         Map<Long, HomeTime.Clock> kept =
                 old.getClocksList().stream().collect(Collectors.toMap(HomeTime.Clock::getNode, clock -> clock));
-        HomeTime.Builder time = old.toBuilder().clearClocks().setReachedMs(millis);
+        HomeTime.Builder time = old.toBuilder().clearClocks().clearMended().setReachedMs(millis);
         for (long node : voters) {
             Reading reading = byNode.get(node);
             HomeTime.Clock.Builder clock = HomeTime.Clock.newBuilder().setNode(node);
@@ -111,8 +115,17 @@ final class Readings {
     }
 
     private boolean isRead(HomeTime.Clock clock) {
-        Reading reading = byNode.get(clock.getNode());
-        return reading != null && reading.reply.getBoot() == clock.getBoot();
+        return readingOf(clock) != null;
+    }
+
+    /** A server whose disk was replaced is a new one, but its machine still has the clock. */
+    private @Nullable Reading readingOf(HomeTime.Clock clock) {
+        Stream<Reading> sources = voters.contains(clock.getNode()) || byNode.containsKey(clock.getNode())
+                ? Stream.ofNullable(byNode.get(clock.getNode()))
+                : byNode.values().stream();
+        return sources.filter(reading -> reading.reply.getBoot() == clock.getBoot())
+                .findFirst()
+                .orElse(null);
     }
 
     private long shown(HomeTime.Clock clock) {
@@ -124,6 +137,6 @@ final class Readings {
     }
 
     private Reading reading(HomeTime.Clock clock) {
-        return requireNonNull(byNode.get(clock.getNode()));
+        return requireNonNull(readingOf(clock));
     }
 }

@@ -40,6 +40,18 @@ final class Skew {
         return (Math.abs(rise) > GRAIN_MILLIS ? next.setSkewMs(skew) : next).build();
     }
 
+    /** For a revived home that is about to take deadlines from the ground, which it converts by the {@link #least} skew. */
+    static HomeTime beforeMend(HomeTime time, boolean hasDeadlines) {
+        return hasDeadlines && time.getReachedMs() != 0
+                ? time.toBuilder().setMended(true).build()
+                : HomeTime.getDefaultInstance();
+    }
+
+    /** The latest time that a mended home may go on from. The cluster time may have lost more than the clocks of its copy. */
+    static long afterMend(HomeTime time, long clusterMillis) {
+        return Math.max(time.getReachedMs(), clusterMillis - least(time));
+    }
+
     /** With a deadline that is about to be given the present skew. */
     static HomeTime covering(HomeTime time, long deadline) {
         return deadline <= time.getHorizonMs()

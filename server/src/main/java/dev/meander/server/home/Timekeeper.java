@@ -220,7 +220,7 @@ final class Timekeeper {
         Round(boolean all, OptionalLong target, long began) {
             this.all = all;
             this.target = target;
-            this.readings = new Readings(began);
+            this.readings = new Readings(voters, began);
             allAskedAt = all ? began : allAskedAt;
         }
 
@@ -245,27 +245,39 @@ final class Timekeeper {
             long now = now();
             if (!all && readings.agree(time, now)) {
                 end(now);
-            } else if (readings.heardOf(voters).size() <= voters.size() / 2) {
+            } else if (readings.heardVoters().size() <= voters.size() / 2) {
                 round = awaited.isEmpty() ? null : this;
             } else if (awaited.stream().anyMatch(uptimes::isPrompt)) {
                 return;
             } else if (target.isPresent()) {
-                time = readings.set(time, voters, target.getAsLong());
+                time = readings.set(time, target.getAsLong());
                 end(now);
-            } else if (readings.agree(time, now) && readings.areOf(time, voters)) {
+            } else if (readings.agree(time, now) && readings.fit(time)) {
                 end(now);
             } else {
                 reset(now);
             }
         }
 
-        /** A home without a time has deadlines in the cluster time, if any: from 0.4.0, or from a recovery. */
+        /** The time to set the clocks to, or 0 if it cannot be told yet. */
+        long restartMillis(long now) {
+            if (time.getReachedMs() == 0 && !home.state.hasExpiring()) {
+                return readings.clusterMillis(now);
+            }
+            if (time.getReachedMs() != 0 && !time.getMended()) {
+                return readings.passed(time, now);
+            }
+            // It has deadlines that were counted in the cluster time: by 0.4.0, or before a recovery.
+            if (!cluster.isCurrent()) {
+                return 0;
+            }
+            return time.getMended()
+                    ? Math.min(readings.passed(time, now), Skew.afterMend(time, cluster.millis()))
+                    : cluster.millis();
+        }
+
         void reset(long now) {
-            long passed = time.getReachedMs() != 0
-                    ? readings.passed(time, now)
-                    : !home.state.hasExpiring()
-                            ? readings.clusterMillis(now)
-                            : cluster.isCurrent() ? cluster.millis() : 0;
+            long passed = restartMillis(now);
             round = null;
             if (passed != 0) {
                 new Round(true, OptionalLong.of(passed), now).begin();
@@ -275,7 +287,7 @@ final class Timekeeper {
         void end(long now) {
             round = null;
             endedAt = now;
-            lastHeard = all ? readings.heardOf(voters) : lastHeard;
+            lastHeard = all ? readings.heardVoters() : lastHeard;
             latest = readings.latest(time, now);
             time = time.toBuilder().setReachedMs(readings.passed(time, now)).build();
             long clusterMillis = readings.clusterMillis(now);

@@ -2,6 +2,7 @@ package dev.meander.server.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
 import dev.meander.wire.HomeTime;
 import dev.meander.wire.UptimeReply;
 import java.util.List;
@@ -12,7 +13,7 @@ class ReadingsTest {
     private static final long START = 1_000_000;
 
     /** All three clocks show {@link #START} at an uptime of 0, in boot 7. */
-    private final HomeTime time = round(7, 0, 0, 0).set(HomeTime.getDefaultInstance(), VOTERS, START);
+    private final HomeTime time = round(7, 0, 0, 0).set(HomeTime.getDefaultInstance(), START);
 
     @Test
     void theTimeIsWhatTwoOfThreeClocksHavePassed() {
@@ -23,7 +24,7 @@ class ReadingsTest {
 
     @Test
     void oneClockIsEnoughWhileOnlyTwoHaveBeenSet() {
-        HomeTime ofTwo = round(7, 0, 0).set(HomeTime.getDefaultInstance(), VOTERS, START);
+        HomeTime ofTwo = round(7, 0, 0).set(HomeTime.getDefaultInstance(), START);
         assertThat(round(7, 9000).passed(ofTwo, 0)).isEqualTo(START + 9000);
         assertThat(round(7, 9000, 5000).passed(ofTwo, 0)).isEqualTo(START + 5000);
         assertThat(round(7, 9000).agree(ofTwo, 0)).isFalse();
@@ -34,7 +35,7 @@ class ReadingsTest {
         Readings rebooted = round(8, 9000, 9000, 9000);
         assertThat(rebooted.passed(time, 0)).isEqualTo(START);
         assertThat(rebooted.agree(time, 0)).isFalse();
-        assertThat(rebooted.areOf(time, VOTERS)).isFalse();
+        assertThat(rebooted.fit(time)).isFalse();
     }
 
     @Test
@@ -55,14 +56,14 @@ class ReadingsTest {
 
     @Test
     void aVoterThatHasNotAnsweredKeepsItsClock() {
-        HomeTime set = round(8, 50, 60).set(time, VOTERS, START + 10);
+        HomeTime set = round(8, 50, 60).set(time, START + 10);
         assertThat(set.getClocks(2)).isEqualTo(time.getClocks(2));
         assertThat(round(8, 150, 160).passed(set, 0)).isEqualTo(START + 110);
     }
 
     /** The first servers answer at once. */
     private static Readings round(long boot, long... uptimes) {
-        Readings readings = new Readings(0);
+        Readings readings = new Readings(ImmutableSet.copyOf(VOTERS), 0);
         for (int i = 0; i < uptimes.length; i++) {
             readings.add(VOTERS.get(i), reply(boot, uptimes[i]), 0);
         }
