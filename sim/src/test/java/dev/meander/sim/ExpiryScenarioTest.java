@@ -394,7 +394,7 @@ class ExpiryScenarioTest {
                 .toList();
         stage.client.write(all, outcomes -> {});
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 60 * MILLIS);
-        stage.world.runFor(1500 * MILLIS);
+        stage.world.runFor(2500 * MILLIS);
         for (int number = 0; number < all.size(); number++) {
             stage.client.write(List.of(edit(stage, number, null, 0)), outcomes -> {});
             stage.world.runFor(15 * MILLIS);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Timekeeper {
     /** Items stay so much longer, which covers clocks that all run a little fast. */
-    private static final long MARGIN_MILLIS = 1000;
+    private static final long MARGIN_MILLIS = 2000;
 
     /** Between the rounds of an idle home, and between its entries. A reboot of most voters loses the time since the last. */
     private static final long IDLE_MILLIS = 10_000;
@@ -119,7 +119,7 @@ final class Timekeeper {
 
     /** Deadlines up to this have passed. */
     long expiredMillis() {
-        long passed = !isBeforeUpgrade() ? time.getReachedMs() : cluster.isCurrent() ? cluster.millis() - 1000 : 0;
+        long passed = !isBeforeUpgrade() ? time.getReachedMs() : cluster.isCurrent() ? cluster.millis() : 0;
         return Math.max(0, passed - MARGIN_MILLIS);
     }
 

@@ -3,6 +3,7 @@ package dev.meander.sim.load;
 import static dev.meander.sim.world.World.MILLIS;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -206,7 +207,7 @@ public final class Workload {
 
     /** In milliseconds. Four in ten are under 3 s, and some outlast any fault. */
     private long shortLife() {
-        return (long) Math.pow(world.between(1, 35), 3);
+        return LongMath.pow(world.between(1, 35), 3);
     }
 
     private Edit patch(Name name, Town town, Condition condition, long ttlMillis, List<Clause> where) {
