@@ -115,9 +115,8 @@ public final class Nemesis {
             case BAD_BLOCK -> disks.badBlock(1, true);
             case BAD_BLOCK_TWICE -> disks.badBlock(2, random.nextBoolean());
             case MAJORITY_LOST -> recoveries.loseMajority();
-            case SNAPSHOTS ->
-                recoveries.restoreSnapshots(100, 6000 / rig.servers().size());
-            case CLOSE_SNAPSHOTS -> recoveries.restoreSnapshots(1, 60);
+            case SNAPSHOTS -> recoveries.restoreFromBarrier();
+            case CLOSE_SNAPSHOTS -> recoveries.salvageCloseSnapshots();
             case PARTITION -> partition(one, minority);
             case ONE_WAY -> {
                 boolean deaf = random.nextBoolean();

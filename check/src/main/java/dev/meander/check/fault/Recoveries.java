@@ -72,26 +72,72 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         return wiped + " wiped, " + away + (paused ? " paused, " : " killed, ") + lagging + " behind";
     }
 
-    /** Every disk is copied, one after the other, and all are set back to those copies. The closer together they are taken, the harder an old one is to tell. */
-    String restoreSnapshots(int leastGapMillis, int mostGapMillis) {
+    /**
+     * Every disk is copied within a barrier, and all are set back to those copies. The servers are killed before the
+     * barrier's end, so no write may be lost at all.
+     */
+    String restoreFromBarrier() {
         Target target = outages.target(random);
+        Commands.report(rig.cluster, "snapshot", "end", beginBarrier(target));
+        recorder.expect(
+                WHOLE, "writes went on after a barrier", outages.probes().isServed(target.place()), "");
+
+        String barrier = beginBarrier(target);
+        // Over a beat apart, so that each proves the last one old.
+        List<String> servers = copyAndKillAll(1200, 2500);
+        restore(servers, target);
+        JsonNode report = recover(target).report;
+        recorder.expect(
+                DURABLE,
+                "recover took the snapshots of a barrier as they were",
+                report.required("barrier").asString().equals(barrier)
+                        && report.required("disagreements").asLong() == 0,
+                report.toString());
+        expectNothingLeft();
+        return servers.toString();
+    }
+
+    private String beginBarrier(Target target) {
+        String barrier = Commands.report(rig.cluster, "snapshot", "begin")
+                .required("barrier")
+                .asString();
+        recorder.expect(
+                WHOLE,
+                "a barrier refused a write, and answered a search",
+                !outages.probes().put(target.place()) && outages.probes().search(target.place()),
+                barrier);
+        return barrier;
+    }
+
+    /** Without a barrier. The closer together the copies are taken, the harder an old one is to tell. */
+    String salvageCloseSnapshots() {
+        Target target = outages.target(random);
+        long since = recorder.now();
+        List<String> servers = copyAndKillAll(1, 60);
+        long until = recorder.now();
+        restore(servers, target);
+        recorder.add(new Loss(since, until, until, null, setBack(recover(target, "--salvage").report)));
+        expectNothingLeft();
+        return servers.toString();
+    }
+
+    /** Gives the order in which their disks were copied. */
+    private List<String> copyAndKillAll(int leastGapMillis, int mostGapMillis) {
         List<String> servers = new ArrayList<>(rig.servers());
         Collections.shuffle(servers, random);
-        long since = recorder.now();
         for (String server : servers) {
             rig.snapshot(server);
             Tasks.sleep(random, leastGapMillis, mostGapMillis);
         }
         rig.kill(servers);
-        long until = recorder.now();
+        return servers;
+    }
 
+    private void restore(List<String> servers, Target target) {
         servers.forEach(rig::restoreDisk);
         servers.forEach(health::allowRebuild);
         rig.start(servers);
         outages.probe(target.sample());
-        recorder.add(new Loss(since, until, until, null, setBack(recover(target, "--salvage").report)));
-        expectNothingLeft();
-        return servers.toString();
     }
 
     /** @param start when the run that gave the report began */
