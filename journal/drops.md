@@ -1,5 +1,7 @@
 # Dropping a layer by range
 
+The cut for each home, which is chosen here, was later replaced by [one cut](one-cut.md).
+
 Deleting a layer by ordinary writes took 155 s for 10 million items, with query p99 at 1.7 times calm. The aim was 10 s and 1.5 times.
 
 ## The roofline
