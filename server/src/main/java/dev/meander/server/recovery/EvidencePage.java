@@ -2,6 +2,7 @@ package dev.meander.server.recovery;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -33,7 +34,13 @@ final class EvidencePage implements Disk.RowReader {
     private final Map<Long, Change> pending;
     private final LayerCuts cuts;
     private final RecoveryReply.Builder page = RecoveryReply.newBuilder();
+    private final EvidenceFilter filter;
+
+    /** No row from here on is wanted. */
+    private final Key wantedEnd;
+
     private int room;
+    private boolean past;
 
     EvidencePage(RecoveryRequest request, Span range, RangeMeta meta, int pageBytes) {
         RecoveryRequest.Scan scan = request.getScan();
@@ -43,6 +50,10 @@ final class EvidencePage implements Disk.RowReader {
         homes = Wire.span(scan.getHomes());
         pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
         cuts = new LayerCuts(meta);
+        filter = new EvidenceFilter(scan);
+        wantedEnd = meta.getNotesAtStart() && filter.wantsOnlyNotes(range)
+                ? Key.min(end, range.start().next())
+                : end;
         room = pageBytes;
         page.setNext(Wire.of(end)).setMark(RangeKind.of(from) == RangeKind.HOME ? meta.getMark() : meta.getFloor());
         page.setFloorWhenLost(meta.getFloorWhenLost());
@@ -55,16 +66,20 @@ final class EvidencePage implements Disk.RowReader {
     @Override
     public void row(Key key, byte[] name, byte[] value) {
         boolean begun = from.isBefore(key) || (from.equals(key) && Arrays.compareUnsigned(name, afterName) > 0);
-        if (!begun || !key.isBefore(end) || room <= 0) {
+        past = !key.isBefore(wantedEnd);
+        if (!begun || isFull()) {
             return;
         }
         if (RangeKind.of(key) == RangeKind.HOME) {
-            addHome(name, HomeRow.decode(ByteBuffer.wrap(value)));
+            HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
+            if (isWanted(key, name, row)) {
+                addHome(name, row);
+            }
         } else if (KeptRows.isKept(name)) {
             return;
         } else if (!GroundRows.isItem(name)) {
-            GroundRows.forEachNote(key, value, this::addNote);
-        } else if (homes.contains(Key.home(key.hash()))) {
+            GroundRows.forEachNote(key, value, (note, kept) -> addNote(key, note, kept));
+        } else if (isWanted(UnsafeByteOperations.unsafeWrap(name), Key.home(key.hash()), filter.wantsGround(key))) {
             WireItem item = GroundRows.item(new ItemName(name), value);
             add(evidence(Evidence.Kind.ITEM, item.getName(), item.getVersion())
                     .setCell(key.cell())
@@ -75,6 +90,23 @@ final class EvidencePage implements Disk.RowReader {
         if (room <= 0) {
             page.setNext(Wire.of(key)).setAfterName(ByteString.copyFrom(name));
         }
+    }
+
+    @Override
+    public boolean isFull() {
+        return past || room <= 0;
+    }
+
+    private boolean isWanted(Key homeKey, byte[] name, HomeRow row) {
+        ItemName item = new ItemName(name);
+        Change change = pending.isEmpty() ? null : pending.get(row.version());
+        return filter.wantsItem(UnsafeByteOperations.unsafeWrap(name), homeKey)
+                || (row.exists() && filter.wantsGround(item.groundKey(row.cell())))
+                || (change != null && filter.wantsGroundOf(item, change));
+    }
+
+    private boolean isWanted(ByteString name, Key homeKey, boolean onWantedGround) {
+        return homes.contains(homeKey) && (onWantedGround || filter.wantsItem(name, homeKey));
     }
 
     /** @param pending the home's changes, by version */
@@ -101,8 +133,11 @@ final class EvidencePage implements Disk.RowReader {
         }
     }
 
-    private void addNote(Note note, @Nullable Key kept) {
-        if (homes.contains(ItemName.of(note.getName()).homeKey())) {
+    private void addNote(Key key, Note note, @Nullable Key kept) {
+        ItemName name = ItemName.of(note.getName());
+        boolean touches =
+                filter.wantsGround(key) || (!note.getDeleted() && filter.wantsGround(name.groundKey(note.getToCell())));
+        if (isWanted(note.getName(), name.homeKey(), touches)) {
             Evidence.Kind kind = note.getDeleted() ? Evidence.Kind.DELETED : Evidence.Kind.MOVED;
             Evidence.Builder evidence =
                     evidence(kind, note.getName(), note.getVersion()).setCell(note.getToCell());

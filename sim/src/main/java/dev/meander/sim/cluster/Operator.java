@@ -64,6 +64,9 @@ public final class Operator {
         private void said(String line) {
             world.trace(() -> "recovery: " + line);
             lines.add(line);
+            if (line.startsWith("Holding")) {
+                world.count(line.contains("lost ranges") ? "recovery.narrow" : "recovery.whole");
+            }
         }
 
         /** Whether it has printed a line of progress that begins so. */

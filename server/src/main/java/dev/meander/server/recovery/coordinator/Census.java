@@ -8,6 +8,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.RecoveryService;
 import dev.meander.wire.Copy;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Losses;
 import dev.meander.wire.Message;
@@ -272,6 +273,16 @@ record Census(
         return copies().stream()
                 .filter(copy -> copy.getLeading() && answers.containsKey(copy.getNode()))
                 .toList();
+    }
+
+    /** Whether a disk in use, or one with a copy of the keys that were surveyed, is known to have gone back in time. */
+    boolean hasOldDisks() {
+        return everyone().values().stream()
+                .anyMatch(server -> server.getDisk().getVerdict() == DiskState.Verdict.OUTDATED
+                        || server.getDisk().getAmongOldCopies()
+                        || server.getCopiesList().stream()
+                                .anyMatch(
+                                        copy -> server.getRestoredFoldersList().contains(copy.getFolder())));
     }
 
     /** Whether the builds of all servers that answer have that cluster version, in use or not. */

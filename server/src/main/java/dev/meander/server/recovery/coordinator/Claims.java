@@ -6,7 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Change;
-import dev.meander.wire.HomeMend;
+import dev.meander.wire.Failure;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.StepRequest;
@@ -20,19 +20,24 @@ final class Claims {
     /** By the first key that each is for. */
     private final TreeMap<Key, Long> tickets = new TreeMap<>();
 
+    /** The keys that this run holds until it has finished, and that a later one takes before it claims anything. */
+    private List<Span> held = List.of();
+
     Claims(Session session) {
         this.session = session;
     }
 
-    /** Once every home is held, and before anything is read or sent. */
-    CompletableFuture<Void> claimAll() {
+    /** Once these keys are held, and before anything is read or sent. */
+    CompletableFuture<Void> claimAll(List<Span> heldKeys) {
+        held = heldKeys;
+        tickets.clear();
         return session.walk(
                         Span.GROUND,
                         rest -> claim(rest.start()).thenApply(reply -> {
                             tickets.put(rest.start(), reply.getMark());
                             return Wire.key(reply.getNext());
                         }))
-                .thenCompose(_ -> requireHomes());
+                .thenCompose(_ -> requireHeld());
     }
 
     /** Sends steps to the leader of the key's range. That may be a new one, which must be claimed too. */
@@ -45,7 +50,7 @@ final class Claims {
                 key,
                 request,
                 () -> claim(key)
-                        .thenCompose(reply -> requireHomes().thenRun(() -> {
+                        .thenCompose(reply -> requireHeld().thenRun(() -> {
                             tickets.put(key, reply.getMark());
                             request.getStepsBuilder().setGeneration(reply.getMark());
                         })));
@@ -56,7 +61,13 @@ final class Claims {
     }
 
     /** Fails unless this run still holds them all. */
-    private CompletableFuture<Void> requireHomes() {
-        return session.toEachLeader(Span.HOMES, RecoveryRequest.newBuilder().setMend(HomeMend.getDefaultInstance()));
+    private CompletableFuture<Void> requireHeld() {
+        RangeMetas ranges = new RangeMetas();
+        return session.each(held, keys -> ranges.ask(session, keys)).thenRun(() -> {
+            if (ranges.in(Span.ALL).stream()
+                    .anyMatch(range -> range.getRange().getRange().getHeldBy() != session.run)) {
+                throw new RecoveryException(Failure.Code.UNAVAILABLE, "another recovery has taken over");
+            }
+        });
     }
 }

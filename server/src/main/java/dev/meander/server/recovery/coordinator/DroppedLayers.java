@@ -21,7 +21,9 @@ final class DroppedLayers {
     /** By layer, the version up to which it is deleted. */
     private final Map<String, Long> cuts = new HashMap<>();
 
-    /** Every home must be held. Also tells the revived ones of the restores that they have missed. */
+    private boolean underWay;
+
+    /** The revived homes must be held. Also tells them of the restores that they have missed. */
     CompletableFuture<Void> ask(Session session) {
         RangeMetas ranges = new RangeMetas();
         return ranges.ask(session, Span.HOMES)
@@ -31,8 +33,13 @@ final class DroppedLayers {
                         range.getMeta().getCutsList().forEach(this::add);
                         range.getMeta().getErasedList().forEach(this::add);
                     }
+                    underWay = ranges.isDropUnderWay();
                     return shareRestores(session, ranges);
                 });
+    }
+
+    boolean isUnderWay() {
+        return underWay;
     }
 
     /** A drop of version 2 has a cut for each home, and all of them are above its stamp. */
@@ -52,14 +59,12 @@ final class DroppedLayers {
                     open, RangeMetas.isRevived(home) ? 0 : home.getMeta().getRestoreOpen());
             ended = Math.max(ended, home.getMeta().getRestoreEnded());
         }
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
+                .setMend(HomeMend.newBuilder().setRestoreOpen(open).setRestoreEnded(ended));
         return open == 0 && ended == 0
                 ? completedFuture(null)
-                : session.toEachLeader(
-                        Span.HOMES,
-                        RecoveryRequest.newBuilder()
-                                .setMend(HomeMend.newBuilder()
-                                        .setRestoreOpen(open)
-                                        .setRestoreEnded(ended)));
+                : session.each(
+                        Mending.within(session.revived(), Span.HOMES), homes -> session.toEachLeader(homes, request));
     }
 
     /** What the cuts say of the page's items. One that was put again must not be set back to before its cut. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from the leaders of some keys what their rows say of items. */
 final class EvidenceScan {
@@ -20,10 +21,15 @@ final class EvidenceScan {
 
     /**
      * @param homes the home keys of the items that are still wanted
+     * @param only null for every row. A cluster that has yet to be upgraded sends them all anyway.
      * @param take is given each page, and the key at which it begins
      */
     static CompletableFuture<Void> run(
-            Session session, Span span, Supplier<Span> homes, BiConsumer<Key, RecoveryReply> take) {
+            Session session,
+            Span span,
+            Supplier<Span> homes,
+            RecoveryRequest.Scan.@Nullable Only only,
+            BiConsumer<Key, RecoveryReply> take) {
         Map<Key, ByteString> resumeAfter = new HashMap<>();
         return session.walk(span, rest -> {
             if (Span.HOMES.contains(rest.start()) && !homes.get().overlaps(rest)) {
@@ -33,6 +39,9 @@ final class EvidenceScan {
                     .setEnd(Wire.of(rest.end()))
                     .setAfterName(resumeAfter.getOrDefault(rest.start(), ByteString.EMPTY))
                     .setHomes(Wire.of(homes.get()));
+            if (only != null && session.filters) {
+                scan.setOnly(only);
+            }
             return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))
                     .thenApply(page -> {
                         Key next = Wire.key(page.getNext());

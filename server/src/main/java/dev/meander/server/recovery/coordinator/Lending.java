@@ -164,14 +164,18 @@ final class Lending {
                                 source.lender(), source.span(), items -> addSpares(items.iterator(), source, seen))));
     }
 
-    /** Nothing replaces a set-aside folder, and the comparison searches it for items that it misses. A bad block can hide that. */
+    /**
+     * Nothing replaces a set-aside folder, and the comparison searches it for the items that it misses. What a replica has
+     * left behind when it moved may be erased at any moment. So those count only beside a bad block, which can hide a loss.
+     */
     private boolean mayHaveSpares(Spares.Source source) {
         Copy copy = source.lender();
         Copy best = source.best();
         boolean sameLog = copy.getRange().getId() == best.getRange().getId()
                 && copy.getLastTerm() == best.getLastTerm()
                 && copy.getLastIndex() == best.getLastIndex();
-        boolean replaced = copy.getFolder().isEmpty() || Remnants.isName(copy.getFolder());
+        boolean replaced = copy.getFolder().isEmpty()
+                || (Remnants.isName(copy.getFolder()) && !Remnants.hasMoved(copy.getFolder()));
         return !sameLog && (replaced || !harms.badBlocks().isEmpty());
     }
 

@@ -40,8 +40,8 @@ final class PendingWrites {
     }
 
     /** Once the homes have their new marks and cuts, on which renumbering depends. */
-    CompletableFuture<Void> finish() {
-        return session.walk(Span.HOMES, rest -> finish(rest.start(), RecoveryRequest.Pending.newBuilder()));
+    CompletableFuture<Void> finish(Span homes) {
+        return session.walk(homes, rest -> finish(rest.start(), RecoveryRequest.Pending.newBuilder()));
     }
 
     /** A change that is renumbered comes again in a later page. */

@@ -38,6 +38,13 @@ final class RangeMetas {
         return replies.subMap(span.start(), span.end()).values();
     }
 
+    /** Whether some home has closed a layer, and not yet cleared it. */
+    boolean isDropUnderWay() {
+        return in(Span.HOMES).stream()
+                .flatMap(home -> home.getMeta().getCutsList().stream())
+                .anyMatch(cut -> cut.getCleared() == 0);
+    }
+
     static boolean isRevived(RecoveryReply range) {
         return range.getRange().getRange().getRevived();
     }

@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,8 @@ final class Reconciler {
     private final SpanSet badBlocks;
     private final long passBytes;
     private final Consumer<String> progress;
+    private final long items;
+
     /** Of the next pass, in cells. */
     private long width;
 
@@ -83,7 +86,7 @@ final class Reconciler {
         this.badBlocks = badBlocks;
         this.passBytes = passBytes;
         this.progress = progress;
-        this.width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), items * ITEM_BYTES / passBytes + 1);
+        this.items = items;
     }
 
     /** Of everything that has been read. */
@@ -97,12 +100,14 @@ final class Reconciler {
      */
     CompletableFuture<Long> audit() {
         long[] count = {0};
-        return eachPass(pass -> disagreements(pass)
-                        .thenCompose(first -> first.isEmpty()
-                                ? completedFuture(null)
-                                : disagreements(pass)
-                                        .thenAccept(second -> count[0] +=
-                                                Sets.intersection(first, second).size())))
+        return eachPass(
+                        1,
+                        pass -> disagreements(pass)
+                                .thenCompose(first -> first.isEmpty()
+                                        ? completedFuture(null)
+                                        : disagreements(pass)
+                                                .thenAccept(second -> count[0] += Sets.intersection(first, second)
+                                                        .size())))
                 .thenApply(_ -> count[0]);
     }
 
@@ -120,18 +125,39 @@ final class Reconciler {
 
     /** Every home must be held. The report is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(Report report) {
-        return claims.claimAll()
-                .thenCompose(_ -> drops.ask(session))
+        return prepare(List.of(Span.HOMES))
                 .thenCompose(_ ->
-                        eachPass(pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, report))));
+                        eachPass(1, pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, report))));
     }
 
-    /** After {@link #mend}, which leaves alone the changes that homes can finish. */
-    CompletableFuture<Void> finishPending() {
-        return new PendingWrites(session, claims).finish();
+    /** Before anything is read for mending. This run must hold the keys until it has finished. */
+    CompletableFuture<Void> prepare(List<Span> held) {
+        return claims.claimAll(held).thenCompose(_ -> drops.ask(session));
     }
 
-    /** In rounds, each with as many rescued items as fit in memory. */
+    /** As of {@link #prepare}. */
+    boolean isDropUnderWay() {
+        return drops.isUnderWay();
+    }
+
+    /** Mends these items, whose homes must be held, and says whether a home's row was wrong. */
+    CompletableFuture<Boolean> mendSome(
+            Map<ItemName, List<Evidence>> some, NavigableMap<Key, Long> marks, Report report) {
+        List<Suspect> suspects = suspects(some, marks);
+        return mend(new Span(Key.FIRST_HOME, Key.FIRST_HOME), suspects, report)
+                .thenApply(_ -> suspects.stream().anyMatch(suspect -> suspect.verdict.row() != null));
+    }
+
+    /** After mending, which leaves alone the changes that homes can finish. They must be held. */
+    CompletableFuture<Void> finishPending(List<Span> homes) {
+        return session.each(homes, new PendingWrites(session, claims)::finish);
+    }
+
+    /**
+     * In rounds, each with as many rescued items as fit in memory.
+     *
+     * @param homes all items before these have been counted, and the suspects are all that are left in them
+     */
     private CompletableFuture<Void> mend(Span homes, List<Suspect> suspects, Report report) {
         if (suspects.isEmpty()) {
             return completedFuture(null);
@@ -147,7 +173,7 @@ final class Reconciler {
                             suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
                     List<Suspect> later = requireNonNull(covered.get(false));
                     Key counted = later.isEmpty() ? homes.end() : homes.start();
-                    return mend(homes, requireNonNull(covered.get(true)), rescue.found(), counted, report)
+                    return mend(requireNonNull(covered.get(true)), rescue.found(), counted, report)
                             .thenComposeAsync(_ -> mend(homes, later, report), session.loop);
                 });
     }
@@ -184,7 +210,7 @@ final class Reconciler {
     }
 
     private CompletableFuture<Void> mend(
-            Span homes, List<Suspect> suspects, Map<ByteString, Change> found, Key counted, Report report) {
+            List<Suspect> suspects, Map<ByteString, Change> found, Key counted, Report report) {
         List<Change> arrivals = new ArrayList<>();
         List<Change> departures = new ArrayList<>();
         List<Place> rows = new ArrayList<>();
@@ -217,7 +243,7 @@ final class Reconciler {
                 .thenCompose(_ -> step(arrivals))
                 .thenCompose(_ -> step(departures))
                 .thenCompose(_ -> send(
-                        homes,
+                        Span.HOMES,
                         rows,
                         row -> ItemName.of(row.getName()).homeKey(),
                         (key, batch) -> session.askLeader(
@@ -254,7 +280,10 @@ final class Reconciler {
         }
     }
 
-    private CompletableFuture<Void> eachPass(Function<Pass, CompletableFuture<?>> work) {
+    /** @param share about what part of all items will be read */
+    CompletableFuture<Void> eachPass(double share, Function<Pass, CompletableFuture<?>> work) {
+        long passes = (long) (share * items * ITEM_BYTES / passBytes) + 1;
+        width = Math.ceilDiv(Key.CONTROL.cell() - Key.FIRST_HOME.cell(), passes);
         return eachPass(Key.FIRST_HOME.cell(), 1, work);
     }
 
@@ -278,22 +307,23 @@ final class Reconciler {
     /** The pass's items that something must be done about. The homes are read before the ground. */
     private CompletableFuture<List<Suspect>> judge(Pass pass) {
         TreeMap<Key, Long> marks = new TreeMap<>();
+        return scan(List.of(pass.homes()), null, pass, marks)
+                .thenCompose(_ -> scan(List.of(Span.GROUND), null, pass, marks))
+                .thenApply(_ -> suspects(pass.take(), marks));
+    }
+
+    private List<Suspect> suspects(Map<ItemName, List<Evidence>> some, NavigableMap<Key, Long> marks) {
         ToLongFunction<Key> markAt =
                 key -> requireNonNull(marks.floorEntry(key)).getValue();
-        return scan(pass.homes(), pass, marks)
-                .thenCompose(_ -> scan(Span.GROUND, pass, marks))
-                .thenApply(_ -> {
-                    List<Suspect> suspects = new ArrayList<>();
-                    pass.take().forEach((name, evidence) -> {
-                        long mark = markAt.applyAsLong(name.homeKey());
-                        Verdict verdict = Verdict.of(evidence, mark, revived);
-                        if (verdict.changesAnything()
-                                || (verdict.harm() != Verdict.Harm.NONE && !isOutlived(evidence, markAt))) {
-                            suspects.add(new Suspect(evidence, mark, verdict, verdict.keptRow(evidence, markAt)));
-                        }
-                    });
-                    return suspects;
-                });
+        List<Suspect> suspects = new ArrayList<>();
+        some.forEach((name, evidence) -> {
+            long mark = markAt.applyAsLong(name.homeKey());
+            Verdict verdict = Verdict.of(evidence, mark, revived);
+            if (verdict.changesAnything() || (verdict.harm() != Verdict.Harm.NONE && !isOutlived(evidence, markAt))) {
+                suspects.add(new Suspect(evidence, mark, verdict, verdict.keptRow(evidence, markAt)));
+            }
+        });
+        return suspects;
     }
 
     /**
@@ -326,18 +356,22 @@ final class Reconciler {
     }
 
     /** Notes in {@code marks}, at the key where each page begins, the mark of the range that it came from. */
-    private CompletableFuture<Void> scan(Span span, Pass pass, Map<Key, Long> marks) {
-        return EvidenceScan.run(session, span, pass::homes, (start, page) -> {
-            for (Evidence each : page.getEvidenceList()) {
-                pass.add(each);
-                highestVersion = Math.max(highestVersion, each.getVersion());
-            }
-            // A revival raises the floor, which then tells nothing of the notes.
-            boolean raised = Span.GROUND.contains(start) && revived.contains(start);
-            drops.deletions(page).forEach(pass::add);
-            marks.put(start, raised ? page.getFloorWhenLost() : page.getMark());
-            highestVersion = Math.max(highestVersion, page.getMark());
-        });
+    CompletableFuture<Void> scan(
+            List<Span> spans, RecoveryRequest.Scan.@Nullable Only only, Pass pass, NavigableMap<Key, Long> marks) {
+        return session.each(
+                spans,
+                span -> EvidenceScan.run(session, span, pass::homes, only, (start, page) -> {
+                    for (Evidence each : page.getEvidenceList()) {
+                        pass.add(each);
+                        highestVersion = Math.max(highestVersion, each.getVersion());
+                    }
+                    // A revival raises the floor, which then tells nothing of the notes.
+                    boolean raised = Span.GROUND.contains(start) && revived.contains(start);
+                    drops.deletions(page).forEach(pass::add);
+                    marks.subMap(start, Wire.key(page.getNext())).clear();
+                    marks.put(start, raised ? page.getFloorWhenLost() : page.getMark());
+                    highestVersion = Math.max(highestVersion, page.getMark());
+                }));
     }
 
     /** Gets each entry to the leader of its key, in batches. */

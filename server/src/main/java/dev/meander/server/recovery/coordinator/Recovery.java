@@ -9,18 +9,16 @@ import com.google.common.collect.Sets;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
-import dev.meander.protocol.Clocks;
-import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
-import dev.meander.wire.HomeMend;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.RangeHint;
@@ -34,7 +32,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Survey.</b> Keys are lost if no range has led them for longer than an election takes.
  *   <li><b>Fence.</b> The servers that answer seal their replicas of those keys, and write off the silent ones.
  *   <li><b>Revive.</b> New ranges are founded from the best copies. They are held: they serve nothing yet.
- *   <li><b>Mend.</b> All homes are held too, and are made to agree with the ground, which then takes their pending changes.
+ *   <li><b>Mend.</b> Homes and ground are made to agree, and the ground takes the pending changes: see {@link Mending}.
  *   <li><b>Release,</b> once the read leases of the old replicas have run out.
  * </ol>
  *
@@ -65,6 +62,9 @@ public final class Recovery {
     private final Report report;
     private final UnsureFile unsure;
     private final GivenUpDisks givenUp;
+
+    /** Where some disks have been restored from copies, others may have been too, and serve. */
+    private boolean sawOldDisks;
 
     /**
      * @param cluster the one that the seeds must be of, or 0 for any
@@ -119,7 +119,10 @@ public final class Recovery {
     private CompletableFuture<Consent> consentTo(State state) {
         CompletableFuture<Set<Long>> away = session.revived().isEmpty()
                 ? completedFuture(Set.of())
-                : surveys.take(session.revived()).thenApply(census -> Consent.formerDisksAway(session, census));
+                : surveys.take(session.revived()).thenApply(census -> {
+                    sawOldDisks |= census.hasOldDisks();
+                    return Consent.formerDisksAway(session, census);
+                });
         return away.thenApply(disks -> {
             if (!disks.isEmpty()) {
                 progress.accept("No answer from " + Consent.names(session, disks)
@@ -133,7 +136,9 @@ public final class Recovery {
 
     private CompletableFuture<State> examine() {
         return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
-            report.examined(state.census, state.plan, !held().isEmpty());
+            session.filters = surveys.version() >= Protocol.SINCE_0_5;
+            sawOldDisks = state.census.hasOldDisks();
+            report.examined(state.census, state.plan, !session.held().isEmpty());
             report.harms.inherit(
                     state.census.cluster(), surveys.losses(), state.plan.lost().isEmpty());
             return state;
@@ -197,7 +202,7 @@ public final class Recovery {
     }
 
     private CompletableFuture<Void> audit(State state) {
-        return state.plan.lost().isEmpty() && held().isEmpty()
+        return state.plan.lost().isEmpty() && session.held().isEmpty()
                 ? reconciler(state).audit().thenAccept(report::audited)
                 : completedFuture(null);
     }
@@ -263,6 +268,7 @@ public final class Recovery {
     private CompletableFuture<State> settle(State fenced, Consent consent) {
         return plan(fenced.plan.lost(), session.loop.nanos()).thenCompose(next -> {
             requireNotOvertaken(fenced.census, next.census);
+            sawOldDisks |= next.census.hasOldDisks();
             report.examined(next.census, next.plan, false);
             if (!stands(fenced, next)) {
                 return fence(next, consent);
@@ -409,50 +415,14 @@ public final class Recovery {
     }
 
     private CompletableFuture<Void> mend(State state) {
-        List<Span> ground = held().spans().stream()
-                .map(Span.GROUND::intersect)
-                .filter(span -> !span.isEmpty())
-                .toList();
-        // A lease was asked for before the fence, and is timed by a clock that may be slower than this one.
-        long leaseMs = requireNonNull(session.map.route(Key.FIRST)).range().getLeaseMs();
-        CompletableFuture<Void> leasesOver =
-                session.sleep(ground.isEmpty() ? 0 : (long) (leaseMs * 1e6 * Clocks.DRIFT));
-        Reconciler reconciler = reconciler(state);
-        progress.accept("Holding writes");
-        report.audited(0);
-        Supplier<CompletableFuture<Void>> holdAll =
-                () -> hold(ground, true).thenCompose(_ -> hold(List.of(Span.HOMES), true));
-        return holdAll.get()
-                // A leader that has joined or restarted since the fence has yet to get it.
-                .exceptionallyCompose(_ -> takeOver(state.census).thenCompose(_ -> holdAll.get()))
-                .thenCompose(_ -> SnapshotBarrier.releaseAll(session, state.census.cluster()))
-                .thenCompose(_ -> reconciler.mend(report))
-                .thenCompose(_ -> {
-                    // Only now, since a verdict rests on the mark that its home had when it was lost.
-                    long mark = Math.max(session.clock(), reconciler.highestVersion());
-                    return session.toEachLeader(
-                            Span.HOMES,
-                            RecoveryRequest.newBuilder()
-                                    .setMend(HomeMend.newBuilder().setMark(mark)));
-                })
-                .thenCompose(_ -> leasesOver)
-                .thenCompose(_ -> reconciler.finishPending())
-                .thenCompose(_ -> hold(ground, false))
-                .thenCompose(_ -> hold(List.of(Span.HOMES), false));
-    }
-
-    private CompletableFuture<Void> hold(List<Span> spans, boolean held) {
-        return session.each(
-                spans,
-                span -> session.toEachLeader(span, RecoveryRequest.newBuilder().setHold(held)));
-    }
-
-    /** The keys of the ranges that this run or an earlier one has taken out of service. */
-    private SpanSet held() {
-        return new SpanSet(session.map.routes(Span.ALL).stream()
-                .filter(route -> route.range().getHeldBy() != 0)
-                .map(ClusterMap.Route::span)
-                .toList());
+        return new Mending(
+                        session,
+                        reconciler(state),
+                        report,
+                        state.census.cluster(),
+                        () -> takeOver(state.census),
+                        progress)
+                .run(!sawOldDisks);
     }
 
     private Reconciler reconciler(State state) {
@@ -463,7 +433,7 @@ public final class Recovery {
                 .mapToLong(Copy::getItems)
                 .sum();
         // Each item is counted at its home and on the ground. Held ground has always been revived.
-        return new Reconciler(session, held(), report.harms.badBlocks(), items / 2, passBytes, progress);
+        return new Reconciler(session, session.held(), report.harms.badBlocks(), items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

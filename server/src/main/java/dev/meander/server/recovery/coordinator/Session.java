@@ -16,6 +16,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,9 @@ final class Session {
     final long run;
     /** The servers, and the ranges that serve or have been revived. */
     final ClusterMap map = new ClusterMap(0);
+
+    /** Whether every server can filter a scan. */
+    boolean filters;
 
     private final Calls calls;
     /** Where each node has answered, which from here may not be the address that it advertises. */
@@ -97,10 +102,19 @@ final class Session {
                 .toList();
     }
 
-    /** The keys of the ranges that a recovery has founded, and not yet released. */
+    /** The keys of the ranges that this run or an earlier one has taken out of service. */
+    SpanSet held() {
+        return keysOf(range -> range.getHeldBy() != 0);
+    }
+
+    /** Of those, the ranges that a recovery has founded. */
     SpanSet revived() {
+        return keysOf(RangeDescriptor::getRevived);
+    }
+
+    private SpanSet keysOf(Predicate<RangeDescriptor> ranges) {
         return new SpanSet(map.routes(Span.ALL).stream()
-                .filter(route -> route.range().getRevived())
+                .filter(route -> ranges.test(route.range()))
                 .map(ClusterMap.Route::span)
                 .toList());
     }

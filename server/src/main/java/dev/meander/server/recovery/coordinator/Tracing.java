@@ -2,6 +2,8 @@ package dev.meander.server.recovery.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
@@ -12,7 +14,9 @@ import dev.meander.server.recovery.coordinator.Spares.Spare;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,24 +35,47 @@ final class Tracing {
 
     CompletableFuture<Void> run() {
         return session.inTurn(lost(Span.HOMES).iterator(), this::askLostHome)
-                .thenCompose(_ -> session.inTurn(serving(Span.HOMES).iterator(), this::askServingHomes))
+                .thenCompose(_ -> askServingHomes())
                 .thenCompose(_ -> session.inTurn(lost(Span.GROUND).iterator(), this::askLostGround))
-                // That is a read of most of a large cluster, so it is the last resort.
-                .thenCompose(_ -> spares.all().stream().anyMatch(Spare::needsSearch)
-                        ? session.inTurn(serving(Span.GROUND).iterator(), this::scan)
-                        : completedFuture(null));
+                .thenCompose(_ -> searchServingGround());
     }
 
-    private CompletableFuture<Void> askServingHomes(Span homes) {
-        List<Spare> asked = within(homes);
-        if (asked.isEmpty()) {
-            return completedFuture(null);
-        }
+    /** Its servers read all their rows for that, so it is the last resort. */
+    private CompletableFuture<Void> searchServingGround() {
+        List<Spare> sought = spares.all().stream().filter(Spare::needsSearch).toList();
+        return session.inTurn(
+                serving(Span.GROUND).stream().filter(_ -> !sought.isEmpty()).iterator(),
+                ground -> EvidenceScan.run(
+                        session,
+                        ground,
+                        () -> Span.HOMES,
+                        only(sought),
+                        (_, page) -> page.getEvidenceList().forEach(spares::learn)));
+    }
+
+    private static RecoveryRequest.Scan.Only only(List<Spare> asked) {
+        return RecoveryRequest.Scan.Only.newBuilder()
+                .addAllNames(Lists.transform(asked, spare -> spare.place.getName()))
+                .build();
+    }
+
+    private CompletableFuture<Void> askServingHomes() {
         // What an interrupted run has founded serves this one, and may lack anything.
         SpanSet sound = new SpanSet(serving(Span.ALL));
         session.revived().spans().forEach(sound::remove);
+        Map<Span, List<Spare>> byHome = spares.all().stream()
+                .filter(spare -> !plan.lost().contains(spare.name().homeKey()))
+                .collect(groupingBy(
+                        spare -> requireNonNull(session.map.route(spare.name().homeKey()))
+                                .span(),
+                        LinkedHashMap::new,
+                        toList()));
+        return session.each(byHome.entrySet(), home -> askServingHome(home.getKey(), home.getValue(), sound));
+    }
+
+    private CompletableFuture<Void> askServingHome(Span homes, List<Spare> asked, SpanSet sound) {
         TreeMap<Key, Long> marks = new TreeMap<>();
-        return EvidenceScan.run(session, homes, () -> Span.HOMES, (start, page) -> {
+        return EvidenceScan.run(session, homes, () -> Span.HOMES, only(asked), (start, page) -> {
                     marks.put(start, page.getMark());
                     page.getEvidenceList().forEach(spares::learn);
                     if (sound.contains(start)) {
@@ -111,14 +138,6 @@ final class Tracing {
                     reply.getEvidenceList().forEach(spares::learn);
                     take.accept(reply);
                 });
-    }
-
-    private CompletableFuture<Void> scan(Span span) {
-        return EvidenceScan.run(
-                session,
-                span,
-                () -> Span.HOMES,
-                (_, page) -> page.getEvidenceList().forEach(spares::learn));
     }
 
     private List<Spare> within(Span homes) {
