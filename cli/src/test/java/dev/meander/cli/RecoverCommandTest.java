@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
 import dev.meander.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,29 @@ class RecoverCommandTest {
     }
 
     @Test
+    void oneVouchBringsBackTwoThatWaitForADeadThird() throws IOException {
+        List<String> rows = importRows(1);
+        assertThat(on("vouch", "--all").ok().out()).contains("No server waits");
+        on("vouch").exits(Exit.INVALID, "--all");
+        cluster.kill();
+        cluster.startNode("n1");
+        cluster.startNode("n2");
+
+        Set<String> confirmed = new TreeSet<>();
+        for (int tries = 0; tries < 200 && confirmed.size() < 2; tries++) {
+            // It fails while a server has only just started.
+            String out = on("vouch", "--all").out();
+            Stream.of("n1", "n2")
+                    .filter(name -> out.matches("(?s).*" + name + ".* confirmed.*"))
+                    .forEach(confirmed::add);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+        }
+
+        assertThat(confirmed).containsExactly("n1", "n2");
+        assertHolds(rows);
+    }
+
+    @Test
     void aRangeThatFillsHalfOfTheHeapIsRebuilt() throws IOException {
         try (MeanderClient client = cluster.connect()) {
             for (int i = 0; i < 300; i++) {
@@ -103,7 +131,7 @@ class RecoverCommandTest {
     }
 
     @Test
-    void aDiskWithAHoleInItsLogVouchesForItsPeersAndIsSetAsideOnceTheyServe() throws IOException {
+    void aDiskWithAHoleInItsLogTestifiesForItsPeersAndIsSetAsideOnceTheyServe() throws IOException {
         List<String> rows = importRows(1);
         cluster.kill();
         cutLog("n1");

@@ -126,6 +126,19 @@ class HiddenWritesScenarioTest {
         assertThat(restored.host().confirmed()).isFalse();
     }
 
+    @Test
+    void twoThatOutlastTheOthersPowerSaveNothing() {
+        begin(1, 12, true);
+        stage.place(GROUND, List.of(restored, partner, third));
+        leadAll(partner);
+        world.runFor(5 * SECONDS);
+        stage.cluster.machines.stream()
+                .filter(machine -> machine != restored && machine != partner)
+                .forEach(machine -> machine.stop(true));
+        hide(List.of(partner), true, 5 * SECONDS);
+        assertThat(saved).isEmpty();
+    }
+
     /** They record each other's reports. */
     @Test
     void aQuorumThatIsCutOffIsWaitedFor() {

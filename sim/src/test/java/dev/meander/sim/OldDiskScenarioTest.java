@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who may vouch for a disk that could be an old copy, and who may not. */
+/** Which peers can confirm a disk that could be an old copy, and which cannot. */
 class OldDiskScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
 
@@ -101,7 +101,7 @@ class OldDiskScenarioTest {
         "6, cut off, 4",
         "7, cut off, 0"
     })
-    void aPeerThatWasAwayCannotVouch(long seed, String how, int secondsToCopy) {
+    void aPeerThatWasAwayCannotConfirm(long seed, String how, int secondsToCopy) {
         threeServers(seed);
         Runnable back = takeAway(n3, how);
         stage.world.runFor(secondsToCopy * SECONDS);
@@ -122,7 +122,7 @@ class OldDiskScenarioTest {
         assertThat(stage.finish()).containsEntry("disk.given-up", 1L);
     }
 
-    /** Here n3 has last heard that n1 and n2 had parted, so only its own absence keeps it from vouching. */
+    /** Here n3 has last heard that n1 and n2 had parted, so only its own absence keeps it from confirming n1. */
     @ParameterizedTest
     @CsvSource({"1, down, true", "2, paused, true", "3, cut off, false"})
     void norCanOneThatMissedTheReturnOfTheThird(long seed, String how, boolean copiedAtOnce) {
@@ -272,7 +272,7 @@ class OldDiskScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aPeerWhoseLinksBreakOneAfterTheOtherCannotVouch(boolean toTheCopiedFirst) {
+    void aPeerWhoseLinksBreakOneAfterTheOtherCannotConfirm(boolean toTheCopiedFirst) {
         threeServers(1);
         List<Runnable> repairs = new ArrayList<>();
         DiskImage copy = n1.drive.image.copy();

@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.check.Point;
@@ -77,6 +78,14 @@ class OutageScenarioTest {
         start(seed, servers);
         IntStream.range(0, 3).forEach(number -> losePower(zone(number), gapMillis));
         assertServesWithout(List.of(zone(2).get(1)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 5", "3, 8", "4, 9"})
+    void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int dead) {
+        start(seed, 12);
+        Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
+        assertServesWithout(List.of(stage.cluster.machines.get(dead)));
     }
 
     @ParameterizedTest
@@ -159,7 +168,9 @@ class OutageScenarioTest {
                         .map(machine -> machine.computer)
                         .toList());
         stage.world.runFor(3 * SECONDS);
+        long began = stage.world.now();
         stage.put(bike(ITEMS), place);
+        assertThat(stage.world.now() - began).isLessThan(5 * SECONDS);
     }
 
     private boolean hasMajority(Key key, List<Machine> dead) {

@@ -84,7 +84,7 @@ public enum Setting {
             3000,
             100,
             600_000,
-            "How long a starting server waits for all its peers, before fewer may vouch for its disk");
+            "How long a starting server waits for all its peers, before its disk may be confirmed without some");
 
     public final String key;
     public final long byDefault;

@@ -20,10 +20,10 @@ import java.util.stream.Stream;
  * Stops servers that a recovery may have given up while they were cut off together. Two of them are a majority of their
  * range, so Raft alone would let them go on.
  *
- * <p>A server <em>vouches</em> for this one at t by taking a batch, or answering a question, that was sent at t, or
+ * <p>A server <em>hears</em> this one at t by taking a batch, or answering a question, that was sent at t, or
  * through others ({@link Presences}). One that a recovery has fenced does none of that for a server that was given up. A
- * range may be led here only if a <em>quorum</em> has vouched within the last term: over half of the servers that hold
- * replicas, or all of them but for one other zone of three or more. A range whose three voters all vouch is <em>whole</em>, and has longer:
+ * range may be led here only if a <em>quorum</em> has heard it within the last term: over half of the servers that hold
+ * replicas, or all of them but for one other zone of three or more. A range whose three voters all hear it is <em>whole</em>, and has longer:
  * it takes writes for {@link #WHOLE_WRITE_TERMS}, which leaves slack for slow gossip, and is led for {@link #WHOLE_LEAD_TERMS},
  * so that its queries outlast a stall of all other servers.
  *
@@ -49,13 +49,13 @@ public final class MembershipLease {
     private final ClusterMap map;
     private final long termNanos;
     private final Presences presences;
-    private final Map<Long, Long> vouchedNanos = new HashMap<>();
+    private final Map<Long, Long> heardNanos = new HashMap<>();
 
-    /** Of those who have vouched at first hand. */
+    /** Of those who have heard this server at first hand. */
     private final Map<Long, Long> contactNanos = new HashMap<>();
 
     /**
-     * A quorum, of the cluster as it was then, has vouched since. So a cluster that grows does not cut a lease short, before
+     * A quorum, of the cluster as it was then, has heard this server since. So a cluster that grows does not cut a lease short, before
      * this server has had time to ask the newcomers.
      */
     private long quorumNanos = NEVER;
@@ -70,17 +70,17 @@ public final class MembershipLease {
         this.presences = new Presences(self, map, WHOLE_WRITE_TERMS * termNanos);
     }
 
-    public void vouched(long node, long sentNanos) {
+    public void heardBy(long node, long sentNanos) {
         if (node != self) {
             contactNanos.merge(node, sentNanos, Math::max);
-            vouchedNanos.merge(node, sentNanos, Math::max);
+            heardNanos.merge(node, sentNanos, Math::max);
         }
     }
 
     /** Takes the answer to a question that was sent at this moment. */
     public void heard(Presence presence, long sentNanos) {
-        presences.hear(presence, sentNanos).forEach((node, nanos) -> vouchedNanos.merge(node, nanos, Math::max));
-        vouchedNanos.remove(self);
+        presences.hear(presence, sentNanos).forEach((node, nanos) -> heardNanos.merge(node, nanos, Math::max));
+        heardNanos.remove(self);
     }
 
     public Presence presence(long nowNanos) {
@@ -92,7 +92,7 @@ public final class MembershipLease {
         return map.serverCount() > 2 * IN_TOUCH;
     }
 
-    /** Whether a quorum has vouched within the last term. */
+    /** Whether a quorum has heard this server within the last term. */
     public boolean holds(long nowNanos) {
         // Trying half a term first saves counting for each batch.
         return quorumNanos > nowNanos - termNanos
@@ -120,11 +120,11 @@ public final class MembershipLease {
 
     /** Whether what comes anyway may soon be too little, so that more servers must be asked. */
     public boolean needsRenewal(long nowNanos) {
-        vouchedNanos.values().removeIf(nanos -> nanos <= nowNanos - WHOLE_WRITE_TERMS * termNanos);
+        heardNanos.values().removeIf(nanos -> nanos <= nowNanos - WHOLE_WRITE_TERMS * termNanos);
         return !hasQuorumSince(nowNanos - termNanos / 3);
     }
 
-    /** Those who have vouched at first hand, and not too long ago to be asked again. */
+    /** Those who have heard this server at first hand, and not too long ago to be asked again. */
     public List<Long> contacts(long nowNanos) {
         contactNanos.values().removeIf(nanos -> nanos <= nowNanos - termNanos);
         return List.copyOf(contactNanos.keySet());
@@ -132,8 +132,7 @@ public final class MembershipLease {
 
     private boolean isWholeSince(Member replica, long nanos) {
         Members members = replica.raft().members();
-        return members.getVotersCount() >= WHOLE_RANGE
-                && voters(members).allMatch(node -> hasVouchedSince(node, nanos));
+        return members.getVotersCount() >= WHOLE_RANGE && voters(members).allMatch(node -> hasHeardSince(node, nanos));
     }
 
     private boolean heldWithin(int terms, long nowNanos) {
@@ -152,7 +151,7 @@ public final class MembershipLease {
 
     private boolean countsQuorumSince(long nanos) {
         return map.serverCount() <= SMALL_CLUSTER
-                || countHolders().isMetBy(node -> hasVouchedSince(node, nanos), zoneOf(self));
+                || countHolders().isMetBy(node -> hasHeardSince(node, nanos), zoneOf(self));
     }
 
     /** The servers that hold replicas, as they were last counted, which is at most half a term ago. */
@@ -165,8 +164,8 @@ public final class MembershipLease {
         return server == null ? "" : server.getZone();
     }
 
-    private boolean hasVouchedSince(long node, long nanos) {
-        return node == self || vouchedNanos.getOrDefault(node, NEVER) > nanos;
+    private boolean hasHeardSince(long node, long nanos) {
+        return node == self || heardNanos.getOrDefault(node, NEVER) > nanos;
     }
 
     /**

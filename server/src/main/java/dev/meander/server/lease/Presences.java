@@ -42,7 +42,7 @@ final class Presences {
         return presence.build();
     }
 
-    /** Takes the answer to a question that was sent at this moment. Gives those who vouch for this server, and when. */
+    /** Takes the answer to a question that was sent at this moment. Gives those who have heard this server, and when. */
     Map<Long, Long> hear(Presence presence, long sentNanos) {
         givenUp.addAll(presence.getGivenUpList());
         for (int i = 0; i < Math.min(presence.getNodesCount(), presence.getAgesMsCount()); i++) {

@@ -261,7 +261,7 @@ public final class Replicas {
         }
         long echoNanos = batch.getEchoBoot() == rollback.boot() ? batch.getEchoNanos() : 0;
         if (echoNanos != 0) {
-            membership.vouched(batch.getFrom(), echoNanos);
+            membership.heardBy(batch.getFrom(), echoNanos);
         }
         stepDownIfCutOff(now);
         peers.heard(batch, echoNanos, now);

@@ -198,7 +198,7 @@ final class Fences {
             if (reply.hasRecord()) {
                 services.map().learn(reply.getRecord());
                 if (!isGivenUp(services.node())) {
-                    membership.vouched(other.getId(), sentNanos);
+                    membership.heardBy(other.getId(), sentNanos);
                     membership.heard(reply.getPresence(), sentNanos);
                 }
             }

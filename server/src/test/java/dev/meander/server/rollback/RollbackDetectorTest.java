@@ -591,6 +591,22 @@ class RollbackDetectorTest {
     }
 
     @Test
+    void norDoesOneThatIsToldOfNoBeatsConfirmADiskAmongOldCopies() {
+        Server first = cluster(4);
+        List<Image> older = servers.stream().map(Server::copy).toList();
+        run(5);
+        servers.get(3).stranger = true;
+        Image copy = first.copy();
+        run(10);
+        servers.get(1).start(older.get(1));
+        servers.get(2).start(older.get(2));
+        first.start(copy);
+        first.batchTo(3, true).setHello(true);
+        run(10);
+        assertThat(first.detector.state().getAmongOldCopies()).isTrue();
+    }
+
+    @Test
     void aServerThatIsToldOfNoBeatsConfirmsNothing() {
         Server first = cluster(4);
         Server stranger = servers.get(3);

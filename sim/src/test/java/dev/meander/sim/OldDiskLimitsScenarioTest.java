@@ -16,12 +16,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Old copies that look to every server in reach like a case that must serve. Each test is expected to fail. */
-class WitnessLimitsScenarioTest {
+class OldDiskLimitsScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
 
     /** The third cannot tell this from a restart of the first while the second is still dead. */
     @Test
-    void aServerThatReturnedBehindTheWitnesssBackIsWaitedFor() {
+    void aServerThatReturnedBehindTheThirdsBackIsWaitedFor() {
         Stage stage = new Stage(1, 3, Map.of());
         List<Machine> all = stage.cluster.machines;
         stage.world.runFor(3 * SECONDS);

@@ -1,0 +1,81 @@
+# Starting without a peer that stays dead
+
+## The problem
+
+A starting server must show that its disk is [no old copy](old-disks.md). In 0.4.0 only its peers could show that, and ordinary outages left sound servers
+waiting for good. On real processes, with every range keeping two running replicas:
+
+| Outage | Searches failing | Why the peers could not tell |
+|---|---|---|
+| Three zones lose power 4 s apart, and one server of nine stays dead | 30 to 35% | The first zone's sightings are too old, so no majority of the peers is current. |
+| All twelve lose power, and a zone stays dead | 88 to 93% | A server's peers are in the other two zones, so one zone is half of them. |
+| Two of nine die 0.5 s apart, and one returns | 8 to 13% | It looks the same as the two being cut off together, and going on. |
+
+The third is the hard one. Call the returning server A, the dead one B, and the third replica C. In one history A and B die at t. In the other they are cut off at t, A's disk is
+copied, they acknowledge writes, they die, and A is set back. Every running disk is the same in both. No rule that only looks at evidence can heal the first and refuse the second.
+The second history has to be made impossible.
+
+## The options
+
+None but the last was built. The others were rejected by argument.
+
+| Option | Why not |
+|---|---|
+| Ask for fewer current sightings | It passes the second history above. |
+| Confirm unless A and the silent servers hold a majority of both a home and some ground, and have the planner keep those apart | With a zone dead, every home and every ground range of A has a silent voter, so it fails where it matters most. It would also cost the planner locality. |
+| A server stops acknowledging when a quorum has not seen its beat for a while | There is always a window before the timer runs out. The quorum of the cluster is such a timer, and its window is 6 s. |
+| Commit no entry without the third replica, unless that has been reported | Exact, and needs only the peers. But homes would wait for their slowest replica, and they send it entries only once a tick. |
+| In a degraded range, tell outsiders of every sync before acknowledging it | It decides every case, but adds a round trip to each write just when the cluster is short of servers. |
+| Keep the count of syncs outside the disk, for as long as the machine runs | It does nothing for a loss of power, which all three outages are. |
+| **Report to a quorum before acknowledging ground writes without the third replica** | Chosen. |
+
+## Why the chosen one is cheap
+
+A ground leader already waits until every reader has applied an entry, because of read leases. So in calm every acknowledged write is on all three ground replicas, and its entry names the
+counts of the home's disks. The evidence was there; nobody asked for it. Only a leader that stops waiting for a replica has to say so, and it says it once for each partner, not for each write. The
+argument is in the comment of the package `server.rollback`.
+
+- **A sample of recorders.** Reporting to the whole cluster would make each restart cost messages at every server. So reports go to 15 servers, five in each zone. If too few of those answer for
+  a second, they go to all, or the gate would stop writes that the quorum of the cluster allows.
+- **A leader that reaches too few servers itself** still has a quorum at second hand, and used to serve. It now hands over to its partner after 2 s.
+- **Only servers that the disk knew count as answering.** This came from trying to refute the rule, not from a test. A recorder that is replaced by an empty disk would otherwise turn a silent quorum into a minority.
+- **A server that stops in good order parts from all its voters.** We first meant to let its last count confirm the disk outright. But a copy of a stopped disk is the commonest backup, and three servers would then pass it after two of them had gone on.
+- **A dead watcher that holds no replica is not counted.** It could have come back and gone on only while those that answer were without power, which the limit already has.
+
+We wanted one rule in place of the three, and did not get it in the code. Up to four servers may go on as two, so no report can be demanded there, and a cluster with half its servers away has no
+quorum to answer. What the peers know is still needed for those, and it confirms most starts without asking anyone else.
+
+## What the limit is now
+
+The words are the same. One side of it is narrower: above four servers, two that go on while the rest lose power can acknowledge nothing, unless their range was already degraded. One side takes fewer
+servers than before. "Those that answer lost power at that moment" used to need over half of the peers. It now needs all that were still in touch, however few, since a gradual loss of power is exactly that.
+
+## What still waits
+
+| Case | The history that looks the same |
+|---|---|
+| A range had been acknowledging without C, then A and B die within 2 s of each other, and some recorder runs on | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
+| A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
+| Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
+
+Each needs the peers' evidence to be missing too. One `meander vouch --all` ends them.
+
+## Hearsay no longer floods
+
+A server used to pass on all that it had heard to every peer that got entries, so each batch approached a vector clock. Now the counts ride in the one entry that rests on them.
+
+| Bytes of hearsay between peers, for each write | 12 servers | 24 | 48 | 96 |
+|---|---|---|---|---|
+| 0.4.0, with 200 moves a second for each server | 563 | | 1,858 | 3,580 |
+| Now, with one put at a time, so nothing is shared | | 271 | | 286 |
+
+The loads differ, so only the trends compare. The first version also logged the hearsay with each entry. That failed `GoodputScenarioTest`, where a slowed server then needed over 16 s to catch up, so it is taken out
+before logging: the batch of the log has it once.
+
+A restart used to greet every server of which it had hearsay, and each changed its witness token: 48 of 48. Now it greets them only if no peer has run throughout, and only fellow voters change tokens: 6 of 48.
+A start of the whole cluster still greets between all pairs, and so does a start with a silent voter that its peers cannot account for.
+
+## Tests
+
+`OutageScenarioTest` has the outages, on 3 to 48 servers. `HiddenWritesScenarioTest` plays the second history in random forms on 5 to 24 servers; 500 seeds of it lost no write, and its scripted cases catch the
+removal of each condition. `RollbackCostScenarioTest` bounds the costs. The seeds have the fault `SITE_OUTAGE`, and `meander check` has `zone-stays-down`, `fading-power` and `zone-and-one`.
