@@ -24,7 +24,6 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
-      <useTransitiveFiltering>true</useTransitiveFiltering>
       <excludes>
         <exclude>org.rocksdb:rocksdbjni</exclude>
         <exclude>redis.clients:jedis</exclude>
@@ -34,7 +33,6 @@
     <!-- The drivers of the stores that `meander bench peers` compares with. No other command has them on its path. -->
     <dependencySet>
       <outputDirectory>lib/bench</outputDirectory>
-      <useTransitiveFiltering>true</useTransitiveFiltering>
       <includes>
         <include>redis.clients:jedis</include>
         <include>org.postgresql:postgresql</include>
