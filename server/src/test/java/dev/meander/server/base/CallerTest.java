@@ -22,7 +22,10 @@ class CallerTest {
     void aReplyThatNoFrameCanHoldFailsOnlyItsOwnCall() {
         List<Message> sent = new ArrayList<>();
         List<Message> monitored = new ArrayList<>();
-        Link link = fake(Link.class, arguments -> sent.add((Message) arguments[0]));
+        // Its only call without arguments asks for its version.
+        Link link = fake(
+                Link.class,
+                arguments -> arguments == null ? (Object) Integer.MAX_VALUE : sent.add((Message) arguments[0]));
         VersionClock clock = new VersionClock(fake(Loop.class, _ -> 0L));
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
