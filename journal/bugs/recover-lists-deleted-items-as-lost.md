@@ -11,9 +11,9 @@
 An item may have moved on from there into ground that has gone back, with the second note forgotten a moment before the first. It is then no longer listed, as it would not have been a moment later.
 At cluster version 1 a revived range keeps no old floor, so its items are still listed.
 
-**Still open.** A move's note may lead into a bad block that has also taken the note of the delete. A sound lagging copy may have that note, but it is replaced before the comparison finds the item.
-Its answers about lent items do not help, as nobody asks about one that neither copy has. Left to try: lend that copy's notes of deletes to the new range.
+**What nobody can tell.** A move's note may lead into a bad block that has also taken the note of the delete. A sound lagging copy may have that note, but it is replaced before the comparison finds the item.
+Its answers about lent items do not help, as nobody asks about one that neither copy has. Such an item is now [listed as unsure](../recovery-plan-and-unsure-rows.md), which is all that the new ranges know.
 
 **Cost.** None.
 
-**Test.** `SoundCopyScenarioTest.anItemThatMovedAndWasDroppedDoesNotComeBackFromTheSoundCopy`. What is open is an expected failure in `aDeletedItemIsNotListedThoughOnlyTheSoundCopyKnowsOfItsDelete`.
+**Test.** `SoundCopyScenarioTest.anItemThatMovedAndWasDroppedDoesNotComeBackFromTheSoundCopy`. The unsure one is in `aDeletedItemIsNotListedAsLostThoughOnlyTheSoundCopyKnowsOfItsDelete`.

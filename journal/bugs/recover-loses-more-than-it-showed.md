@@ -1,5 +1,7 @@
 # `recover --accept-loss` lost more than the look before it had shown
 
+The looks that this page describes have since been [replaced by a plan that is always required](../recovery-plan-and-unsure-rows.md), and so have their tests.
+
 **Found by** a model reading the code.
 
 **How it showed.** A look named n2's replica as the best copy. n2 then failed, and a run without `--plan` gave it up, took an old set-aside folder and said "Recovered".

@@ -29,6 +29,13 @@ which the founding checkpoint commits (`Rebuild`, `StagedRanges`). A drop names 
 
 **Test.** `RecoverCommandTest.aRangeThatFillsHalfOfTheHeapIsRebuilt`, on real processes.
 
-**What is left.** The rows that other copies lend for a bad block wait in the heap until the range is founded. They come from several lenders in no common order, so a stage cannot take them as they come. Left to try: lend one stretch of keys at a time, as the stage reaches it.
-That was studied and not built. Founding a range may delete a replica that is to lend, so all servers would have to stage all ranges before any is founded, and keep those stages between requests.
-`LargeLoanScenarioTest` is the expected failure.
+## The twin in the loans
+
+The rows that other copies lend for a bad block waited in the founding server's heap, for all its ranges at once. They come from several lenders in no common order, so a stage could not take them as they came.
+
+**Fix.** The coordinator now sends only their names (`Loans`), and the founding server fetches the rows of one stretch of keys at a time, as its rebuild reaches it (`LentRows`). Founding a range may delete a replica that is to lend.
+So each range that borrows is staged before any range is founded. Spilling the loans to a scratch file would have needed a new kind of file on both the real disk and the simulated one.
+
+**Cost.** The names stay in the heap. A lender that takes over 30 s for a page stops the run.
+
+**Test.** `LargeLoanScenarioTest`. Of 40 MB that are lent, under 8 MB are held at a time.

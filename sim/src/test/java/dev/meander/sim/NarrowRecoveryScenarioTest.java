@@ -88,6 +88,18 @@ class NarrowRecoveryScenarioTest {
     }
 
     @Test
+    void theLossOfTheControlRangeAloneCostsNoComparison() {
+        arrange(1, Key.CONTROL);
+        doomed.subList(0, 2).forEach(machine -> machine.stop(true));
+
+        assertThat(operator.recover().lost()).hasSize(1);
+
+        assertThat(sent).isEmpty();
+        assertThat(mostHomesHeld).isZero();
+        assertThat(everything()).hasSize(BIKES);
+    }
+
+    @Test
     void whatALaggingCopyHasMissedIsMendedOneHomeAtATime() {
         arrange(1, Stage.key(bike(0), PARIS));
         lagBehind();

@@ -42,9 +42,9 @@ import org.jspecify.annotations.Nullable;
  * the coordinator should ask again, and {@code CONFLICT} that another run has taken the range over.
  *
  * <p>Ground that was not lost goes on answering queries, so it is not held, and takes steps only with the <em>ticket</em>
- * of the run that has claimed it last. A run uses a ticket only if it still held every home after it got that, and a
- * later run claims all ground after it has taken the homes and before it reads. So an overtaken run's steps are either
- * logged before the later one reads, or refused.
+ * of the run that has claimed it last. A run uses a ticket only if it still held its ranges after it got that: every home,
+ * or all that are revived. A later run claims all ground after it has taken those and before it reads. So an overtaken
+ * run's steps are either logged before the later one reads, or refused.
  */
 final class LeaderRequests {
     /** A page of evidence is this many pieces of a snapshot. */

@@ -53,13 +53,12 @@ final class Mending {
         this.leasesOver = session.sleep(ground.isEmpty() ? 0 : (long) (leaseMs * 1e6 * Clocks.DRIFT));
     }
 
-    /** @param othersAreSound whether nothing suggests that a range which still serves has gone back in time */
+    /** @param othersAreSound whether nothing suggests that a range which still serves has gone back in time, or disagrees */
     CompletableFuture<Void> run(boolean othersAreSound) {
         SpanSet revived = session.revived();
         // A sound home that an interrupted run has left held may be half mended.
         boolean narrow = othersAreSound
                 && session.filters
-                && !revived.isEmpty()
                 && !revived.covers(Span.HOMES)
                 && session.held().spans().equals(revived.spans());
         report.audited(0);

@@ -422,7 +422,7 @@ public final class Recovery {
                         state.census.cluster(),
                         () -> takeOver(state.census),
                         progress)
-                .run(!sawOldDisks);
+                .run(!sawOldDisks && report.disagreements() == 0);
     }
 
     private Reconciler reconciler(State state) {

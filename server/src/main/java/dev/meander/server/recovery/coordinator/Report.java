@@ -58,6 +58,10 @@ final class Report {
         disagreements = count;
     }
 
+    long disagreements() {
+        return disagreements;
+    }
+
     void mended(ItemName name, Verdict.Harm harm) {
         disagreements++;
         harms.add(name, harm);
