@@ -14,6 +14,7 @@ import dev.meander.transfer.ItemReader;
 import dev.meander.transfer.ItemWriter;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
+import dev.meander.transfer.Overrides;
 import dev.meander.transfer.ReadAhead;
 import dev.meander.transfer.ReadOptions;
 import dev.meander.transfer.Repeats;
@@ -61,9 +62,43 @@ final class ImportCommand extends ClientCommand implements Report {
 
     @Option(
             names = "--field-column",
-            paramLabel = "NAME",
+            paramLabel = "[NAME=]C",
             description = "Store this column as a field; may be repeated.")
     private List<String> fieldColumns = new ArrayList<>();
+
+    @Option(
+            names = "--items",
+            paramLabel = "PATH",
+            description = "In JSON, read only the items at this path, such as data.stations; may be repeated.")
+    private List<String> items = new ArrayList<>();
+
+    @Option(
+            names = "--skip",
+            paramLabel = "PATH",
+            description = "In JSON, look for no items at this path; may be repeated.")
+    private List<String> skipped = new ArrayList<>();
+
+    @Option(
+            names = "--assume-wgs84",
+            description = "Take the numbers for signed WGS 84 degrees, whatever a heading, column or crs says.")
+    private boolean assumeWgs84;
+
+    @Option(
+            names = "--side-column",
+            paramLabel = "C",
+            description = "This column says N or S, or E or W, of the position; may be repeated.")
+    private List<String> sideColumns = new ArrayList<>();
+
+    @Option(names = "--south-positive", description = "Latitudes count towards the south.")
+    private boolean southPositive;
+
+    @Option(names = "--west-positive", description = "Longitudes count towards the west.")
+    private boolean westPositive;
+
+    @Option(
+            names = "--short-rows",
+            description = "Read rows that end early, even if they may have slipped or been cut off.")
+    private boolean shortRows;
 
     @Option(names = "--verbatim", description = "Keep the apostrophes that an export puts before formulas.")
     private boolean verbatim;
@@ -83,7 +118,7 @@ final class ImportCommand extends ClientCommand implements Report {
     @Option(
             names = "--id-column",
             paramLabel = "C",
-            description = "A column's name, its number from 1, or a path such as a.b in JSON.")
+            description = "A column's name, its number from 1, or a path such as a.b or a.0 into a cell.")
     void idColumn(String column) {
         choose(Field.ID, column);
     }
@@ -252,8 +287,8 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     @Override
-    public void badRow(long line, String why) {
-        badRows++;
+    public void badRows(long line, long count, String why) {
+        badRows += count;
         terminal().say(Terminal.visible(label() + ": line " + line + ": " + why));
     }
 
@@ -263,7 +298,15 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     private ReadOptions options() {
-        return new ReadOptions(format, encoding, layer, columns, restAsValue, verbatim, fieldColumns);
+        return new ReadOptions(
+                format,
+                encoding,
+                layer,
+                columns,
+                restAsValue,
+                verbatim,
+                fieldColumns,
+                new Overrides(items, skipped, assumeWgs84, sideColumns, southPositive, westPositive, shortRows));
     }
 
     private boolean isInput() {

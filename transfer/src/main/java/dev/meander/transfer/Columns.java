@@ -4,36 +4,74 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which column holds which field. */
 final class Columns {
-    /** A unit in brackets, and all but letters and digits. */
-    private static final Pattern DECORATION = Pattern.compile("\\(.*\\)|\\[.*]|[^\\p{L}\\p{N}]");
+    private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
+    private static final CharMatcher LETTERS_AND_DIGITS =
+            CharMatcher.forPredicate(Character::isLetterOrDigit).precomputed();
+
+    /**
+     * Where a value is in a row.
+     *
+     * @param column from 0
+     * @param path within that cell, such as {@code gps.0}; empty for all of it
+     */
+    record Place(int column, String path) {
+        /** Null if the row has nothing there. */
+        @Nullable
+        JsonValue value(List<String> cells) {
+            if (column >= cells.size()) {
+                return null;
+            }
+            JsonValue cell = cells instanceof JsonRecord record
+                    ? record.values.get(column)
+                    : JsonValue.ofText(cells.get(column));
+            return path.isEmpty() ? cell : cell.at(path);
+        }
+
+        String name(List<String> names) {
+            return names.get(column) + (path.isEmpty() ? "" : "." + path);
+        }
+
+        String text(List<String> cells) {
+            if (path.isEmpty()) {
+                return column < cells.size() ? cells.get(column) : "";
+            }
+            JsonValue value = value(cells);
+            return value == null ? "" : value.text();
+        }
+    }
 
     final List<String> names;
 
     /** The columns that hold no field. */
     final int[] rest;
 
-    final Sides sides;
+    /** Why the heading of a coordinate does not leave it signed WGS 84 degrees, if so. */
+    @Nullable
+    String doubt;
 
-    private final Map<Field, Integer> positions = new EnumMap<>(Field.class);
-    private final Map<String, Integer> indexes = new HashMap<>();
+    private final Map<Field, Place> positions = new EnumMap<>(Field.class);
+    private final Map<String, List<Place>> places = new HashMap<>();
 
     /** Further columns with an id's name, such as {@code @id} beside {@code id}. They must agree with the first. */
-    private int[] otherIds = {};
+    private List<Place> otherIds = List.of();
 
     /** @throws BadFileException if the id or the position has no column, or a field other than the id has two */
     Columns(List<String> names, Map<Field, String> chosen) {
@@ -43,7 +81,6 @@ final class Columns {
     /** Looks only for these fields. */
     Columns(List<String> names, Map<Field, String> chosen, List<Field> fields) {
         this.names = List.copyOf(names);
-        sides = new Sides(this.names);
         boolean oneCell = fields.contains(Field.POSITION) && hasOneCellPosition(names, chosen);
         for (Field field : fields) {
             if (oneCell ? field != Field.LAT && field != Field.LON : field != Field.POSITION) {
@@ -51,35 +88,35 @@ final class Columns {
             }
         }
         rest = IntStream.range(0, names.size())
-                .filter(column -> !positions.containsValue(column) && !Ints.contains(otherIds, column))
+                .filter(column ->
+                        !positions.containsValue(new Place(column, "")) && !otherIds.contains(new Place(column, "")))
                 .toArray();
     }
 
     private void place(Field field, Map<Field, String> chosen) {
-        int[] found = find(field, names, chosen);
-        if (found.length > 1 && field != Field.ID) {
-            throw new BadFileException(ambiguity(field, found[0], found[1]));
+        List<Place> found = find(field, names, chosen);
+        if (found.size() > 1 && field != Field.ID) {
+            throw new BadFileException(ambiguity(field, found.getFirst(), found.get(1)));
         }
         String wanted = chosen.getOrDefault(field, "");
         boolean needed = field == Field.ID || field == Field.LAT || field == Field.LON;
-        if (found.length == 0 && (needed || !wanted.isEmpty())) {
+        if (found.isEmpty() && (needed || !wanted.isEmpty())) {
             throw new BadFileException("there is no " + (wanted.isEmpty() ? field.label() : quote(wanted)) + " among "
                     + quote(names) + "; name the " + field.label() + " with " + field.flag());
         }
-        if (found.length > 0) {
-            refuseOtherUnits(field, names.get(found[0]));
-            positions.put(field, found[0]);
+        if (!found.isEmpty()) {
+            Place place = found.getFirst();
+            positions.put(field, place);
+            String name = place.name(names);
+            if (doubt == null) {
+                doubt = Heading.doubt(field, name)
+                        .map(why -> "the column " + quote(name) + " " + why)
+                        .orElse(null);
+            }
         }
-        if (found.length > 1) {
-            otherIds = Arrays.copyOfRange(found, 1, found.length);
+        if (found.size() > 1) {
+            otherIds = found.subList(1, found.size());
         }
-    }
-
-    /** Under a heading such as {@code (W)}, 74 means -74, or the heading is wrong and -74 is there already. */
-    private static void refuseOtherUnits(Field field, String name) {
-        Heading.doubt(field, name).ifPresent(why -> {
-            throw new BadFileException("the column " + quote(name) + " " + why);
-        });
     }
 
     /**
@@ -98,7 +135,13 @@ final class Columns {
         }
         return positions.entrySet().stream()
                 .anyMatch(field -> count(cells, Map.of(), field.getKey())
-                        > count(cells.stream().skip(field.getValue()).limit(1).toList(), Map.of(), field.getKey()));
+                        > count(
+                                cells.stream()
+                                        .skip(field.getValue().column)
+                                        .limit(1)
+                                        .toList(),
+                                Map.of(),
+                                field.getKey()));
     }
 
     /** By the usual names of both coordinates, or by this table's own, which may have been chosen by an option. */
@@ -106,7 +149,8 @@ final class Columns {
         return count(cells, Map.of(), Field.LAT, Field.LON) == 2
                 || Stream.of(Field.LAT, Field.LON, Field.POSITION)
                         .filter(this::has)
-                        .allMatch(field -> !name(field).isBlank() && named(name(field), cells).length > 0);
+                        .allMatch(field -> !name(field).isBlank()
+                                && !named(name(field), cells).isEmpty());
     }
 
     /** The names of a position in one cell are no synonyms, as they tell its order. */
@@ -122,9 +166,9 @@ final class Columns {
                 .anyMatch(field -> count(List.of(name), Map.of(), field) + count(List.of(other), Map.of(), field) == 2);
     }
 
-    private String ambiguity(Field field, int one, int other) {
-        return "both " + quote(names.get(one)) + " and " + quote(names.get(other)) + " could be the " + field.label()
-                + "; choose one with " + field.flag();
+    private String ambiguity(Field field, Place one, Place other) {
+        return "both " + quote(names.get(one.column)) + " and " + quote(names.get(other.column)) + " could be the "
+                + field.label() + "; choose one with " + field.flag();
     }
 
     /** How many of id, latitude and longitude these names would give: the measure of a header. */
@@ -150,26 +194,34 @@ final class Columns {
 
     private static int count(List<String> names, Map<Field, String> chosen, Field... fields) {
         return (int) Stream.of(fields)
-                .filter(field -> find(field, names, chosen).length > 0)
+                .filter(field -> !find(field, names, chosen).isEmpty())
                 .count();
     }
 
     /** Empty if the field has no column. */
     String name(Field field) {
-        return get(field, names);
+        Place place = positions.get(field);
+        return place == null ? "" : names.get(place.column);
     }
 
-    /** The first column of this name, from 0, or -1. */
-    int indexOf(String wanted) {
-        return indexes.computeIfAbsent(
-                wanted, _ -> IntStream.of(named(wanted, names)).findFirst().orElse(-1));
+    /** Of the first column with this name, number or path. */
+    @Nullable
+    Place place(String wanted) {
+        return Iterables.getFirst(places.computeIfAbsent(wanted, _ -> find(wanted, names)), null);
+    }
+
+    /** Throws unless there is a column for this option. */
+    void require(String option, String wanted) {
+        if (place(wanted) == null) {
+            throw new BadFileException("there is no " + Overrides.option(option, wanted) + " among " + quote(names));
+        }
     }
 
     /** Throws if the row has two different ids. */
     String id(List<String> cells) {
         String id = get(Field.ID, cells);
-        for (int column : otherIds) {
-            String other = column < cells.size() ? cells.get(column) : "";
+        for (Place column : otherIds) {
+            String other = column.text(cells);
             if (id.isEmpty()) {
                 id = other;
             } else if (!other.isEmpty() && !other.equals(id)) {
@@ -183,7 +235,9 @@ final class Columns {
     /** Throws if it is in one cell, which cannot be read. */
     Position position(List<String> cells) {
         return has(Field.POSITION)
-                ? Position.ofCell(name(Field.POSITION), get(Field.POSITION, cells))
+                ? Position.of(
+                        requireNonNull(positions.get(Field.POSITION)).name(names),
+                        Objects.requireNonNullElse(value(Field.POSITION, cells), JsonValue.ofText("")))
                 : new Position(get(Field.LAT, cells), get(Field.LON, cells));
     }
 
@@ -207,49 +261,93 @@ final class Columns {
 
     /** Empty if there is no such column, or the row ends before it. */
     String get(Field field, List<String> cells) {
-        Integer column = positions.get(field);
-        return column != null && column < cells.size() ? cells.get(column) : "";
+        Place place = positions.get(field);
+        return place == null ? "" : place.text(cells);
+    }
+
+    @Nullable
+    JsonValue value(Field field, List<String> cells) {
+        Place place = positions.get(field);
+        return place == null ? null : place.value(cells);
+    }
+
+    /** From 0, or -1 if the field has no column. */
+    int indexOf(Field field) {
+        Place place = positions.get(field);
+        return place == null ? -1 : place.column;
+    }
+
+    /** Whether a field is read from a path within this column. */
+    boolean isPartlyRead(int column) {
+        return positions.values().stream().anyMatch(place -> place.column == column);
     }
 
     /** A file's text, made safe and short enough for a message. */
     static String quote(String text) {
-        return '"' + Ascii.truncate(text, 60, "...").replaceAll("[\\p{Cc}\\p{Cs}]", "?") + '"';
+        return quote(text, 60);
+    }
+
+    static String quote(String text, int length) {
+        return '"' + Ascii.truncate(text, length, "...").replaceAll("[\\p{Cc}\\p{Cs}]", "?") + '"';
     }
 
     static String quote(List<String> texts) {
         return texts.stream().limit(30).map(Columns::quote).collect(Collectors.joining(", "));
     }
 
-    private static int[] find(Field field, List<String> names, Map<Field, String> chosen) {
+    /** Every place that could be this field's. */
+    static List<Place> find(Field field, List<String> names, Map<Field, String> chosen) {
         String wanted = chosen.get(field);
-        if (wanted == null) {
-            int[] found = matching(names, name -> field.names.contains(plain(name)));
-            return found.length > 0 ? found : matching(names, name -> field.lesserNames.contains(plain(name)));
+        if (wanted != null) {
+            return find(wanted, names);
         }
+        List<Place> found = matching(names, name -> field.names.contains(plain(name)));
+        return found.isEmpty() ? matching(names, name -> field.lesserNames.contains(plain(name))) : found;
+    }
+
+    private static List<Place> find(String wanted, List<String> names) {
         Integer number = Ints.tryParse(wanted);
         if (wanted.isEmpty()) {
-            return new int[0];
+            return List.of();
         } else if (number != null) {
-            return number >= 1 && number <= names.size() ? new int[] {number - 1} : new int[0];
+            return number >= 1 && number <= names.size() ? List.of(new Place(number - 1, "")) : List.of();
         }
-        return named(wanted, names);
+        for (int end = wanted.length(); end > 0; end = wanted.lastIndexOf('.', end - 1)) {
+            String path = wanted.substring(Math.min(end + 1, wanted.length()));
+            List<Place> found = named(wanted.substring(0, end), names);
+            if (!found.isEmpty()) {
+                return found.stream()
+                        .map(place -> new Place(place.column, path))
+                        .toList();
+            }
+        }
+        String properties = JsonRecord.PROPERTIES + ".";
+        return wanted.startsWith(properties) ? find(wanted.substring(properties.length()), names) : List.of();
     }
 
-    private static int[] named(String wanted, List<String> names) {
-        int[] exact = matching(names, wanted::equals);
-        return exact.length > 0 ? exact : matching(names, name -> name.strip().equalsIgnoreCase(wanted.strip()));
+    private static List<Place> named(String wanted, List<String> names) {
+        List<Place> exact = matching(names, wanted::equals);
+        return exact.isEmpty() ? matching(names, name -> name.strip().equalsIgnoreCase(wanted.strip())) : exact;
     }
 
-    private static int[] matching(List<String> names, Predicate<String> test) {
-        return IntStream.range(0, names.size())
-                .filter(column -> test.test(names.get(column)))
-                .toArray();
+    private static List<Place> matching(List<String> names, Predicate<String> test) {
+        List<Place> found = new ArrayList<>(0);
+        for (int column = 0; column < names.size(); column++) {
+            if (test.test(names.get(column))) {
+                found.add(new Place(column, ""));
+            }
+        }
+        return found;
     }
 
     /** In lower case, without its decoration. */
     static String plain(String name) {
-        return name.length() > 100
-                ? name
-                : DECORATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+        if (name.length() > 100) {
+            return name;
+        }
+        boolean remarked = name.indexOf('(') >= 0 || name.indexOf('[') >= 0;
+        return LETTERS_AND_DIGITS
+                .retainFrom(remarked ? REMARK.matcher(name).replaceAll("") : name)
+                .toLowerCase(Locale.ROOT);
     }
 }

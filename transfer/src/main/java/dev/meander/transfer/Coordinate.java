@@ -32,6 +32,21 @@ final class Coordinate {
         return SPELLED.matcher(text.strip()).matches();
     }
 
+    /** The number, if it has a fraction and could be degrees, and otherwise NaN. */
+    static double fraction(String text) {
+        Matcher parts = SPELLED.matcher(text.strip());
+        if (text.length() > 400 || !parts.matches()) {
+            return Double.NaN;
+        }
+        double size = size(parts);
+        boolean negative = parts.group(1).matches("[-−–]") || parts.group(4).matches("[SWsw]");
+        return size > 180 || size == Math.rint(size) ? Double.NaN : negative ? -size : size;
+    }
+
+    private static double size(Matcher parts) {
+        return Double.parseDouble(parts.group(2).replace(',', '.') + (parts.group(3) == null ? "" : parts.group(3)));
+    }
+
     private static double parseSpelled(Field field, String text) {
         String what = field == Field.LAT ? "latitude" : "longitude";
         String trimmed = CharMatcher.whitespace().trimFrom(text);
@@ -49,8 +64,7 @@ final class Coordinate {
             throw new IllegalArgumentException("the " + what + " " + Columns.quote(text) + " has "
                     + (side < 0 ? "the other coordinate's compass letter" : "both a sign and a compass letter"));
         }
-        double size =
-                Double.parseDouble(parts.group(2).replace(',', '.') + (parts.group(3) == null ? "" : parts.group(3)));
+        double size = size(parts);
         return side % 2 == 1 || !(sign.isEmpty() || sign.equals("+")) ? -size : size;
     }
 }

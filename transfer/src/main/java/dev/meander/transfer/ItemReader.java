@@ -8,8 +8,10 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
@@ -19,6 +21,25 @@ import org.apache.commons.io.input.ProxyInputStream;
 /** Reads the items of a file in any format, as a stream. */
 public final class ItemReader {
     private static final int START_CHARS = 1 << 16;
+
+    private static final String CONVERT = "; convert it first, as with ogr2ogr -t_srs EPSG:4326 items.geojsonl FILE";
+
+    /** How the files start that people bring, and that cannot be read. */
+    private static final Map<String, Pattern> OTHER_FORMATS = Map.of(
+            "XML, such as KML or GPX" + CONVERT,
+            Pattern.compile("\\s*+<(?:\\?xml|kml|gpx|osm)\\b"),
+            "Parquet" + CONVERT,
+            Pattern.compile("PAR1\\p{Cc}"),
+            "a GeoPackage or another SQLite database" + CONVERT,
+            Pattern.compile("SQLite format 3\0"),
+            "a shapefile" + CONVERT,
+            Pattern.compile("\0\0'\n"),
+            "packed with bzip2; unpack it first",
+            Pattern.compile("BZh\\d1AY&SY"),
+            "packed with zstd; unpack it first",
+            Pattern.compile("\\(" + Rows.UNDECODABLE + "/"),
+            "packed with gzip; unpack it, or end its name in .gz",
+            Pattern.compile("\037" + Rows.UNDECODABLE));
 
     private ItemReader() {}
 
@@ -43,28 +64,43 @@ public final class ItemReader {
             }
             report.note("the file is empty");
         }
+        OTHER_FORMATS.forEach((format, magic) -> {
+            if (magic.matcher(start).lookingAt()) {
+                throw new BadFileException("this is " + format);
+            }
+        });
         if (start.substring(0, Math.min(8, start.length())).indexOf(0) >= 0 || start.startsWith("PK\3\4")) {
             throw new BadFileException("this is not " + options.encoding() + " text; save a workbook as CSV, unpack an"
                     + " archive, or name the encoding with --encoding");
         }
         Rows rows = new Rows(options, report, sink);
+        try {
+            read(format(name, options), start, text, rows);
+        } catch (BadFileException | IOException e) {
+            rows.release();
+            throw e;
+        }
+        rows.finish();
+        return rows.bad();
+    }
+
+    private static void read(Optional<Format> given, String start, BufferedReader text, Rows rows) throws IOException {
         if (start.startsWith(JsonReader.RECORD_SEPARATOR)) {
             new JsonReader(rows).readSequence(text);
-            return rows.bad();
+            return;
         }
-        switch (format(name, options)
-                .orElseGet(() -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
+        switch (given.orElseGet(
+                () -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
             case CSV, TSV -> TableReader.read(start, text, rows);
-            case GEOJSON -> new JsonReader(rows).readDocument(start, text);
+            case GEOJSON -> new JsonReader(rows).readDocument(text);
             case JSONL -> {
                 if (start.stripLeading().startsWith("[")) {
-                    new JsonReader(rows).readDocument(start, text);
+                    new JsonReader(rows).readDocument(text);
                 } else {
                     new JsonReader(rows).readLines(text);
                 }
             }
         }
-        return rows.bad();
     }
 
     static Optional<Format> format(String name, ReadOptions options) {

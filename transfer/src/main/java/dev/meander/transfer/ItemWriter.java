@@ -73,7 +73,7 @@ public interface ItemWriter {
                         NumberOutput.toString(item.lat(), true),
                         NumberOutput.toString(item.lon(), true),
                         Guard.add(item.value(), separator),
-                        item.fields().isEmpty() ? "" : JsonReader.JSON.writeValueAsString(plain(item.fields())),
+                        item.fields().isEmpty() ? "" : JsonValue.JSON.writeValueAsString(plain(item.fields())),
                         item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString());
                 csv.writeRecord(withFields ? cells : cells.subList(0, 5));
             }
@@ -134,7 +134,7 @@ public interface ItemWriter {
     }
 
     private static JsonGenerator generator(OutputStream out) {
-        return JsonReader.JSON.writer().withRootValueSeparator("").createGenerator(out);
+        return JsonValue.JSON.writer().withRootValueSeparator("").createGenerator(out);
     }
 
     private static void writeName(JsonGenerator json, Item item) {

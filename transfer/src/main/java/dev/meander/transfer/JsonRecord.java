@@ -1,154 +1,86 @@
 package dev.meander.transfer;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
-/** One JSON object, plain or a GeoJSON feature, flattened to names and cells. */
-final class JsonRecord {
-    static final String LAT = "geometry.lat";
-    static final String LON = "geometry.lon";
+/**
+ * A JSON object or array as the cells of a row. An array's columns are named by their numbers. The members of {@code
+ * properties} are columns too, and in a GeoJSON feature those with a value win over the feature's own.
+ */
+final class JsonRecord extends AbstractList<String> {
+    static final int MAX_MEMBERS = 1000;
+    static final String GEOMETRY = "geometry";
+    static final String PROPERTIES = "properties";
 
     final List<String> names = new ArrayList<>();
-    final List<String> cells = new ArrayList<>();
-    /** The members that are objects or arrays, as JSON. */
-    final Map<String, String> nested = new LinkedHashMap<>();
+    final List<JsonValue> values = new ArrayList<>();
 
-    /** Why it cannot be an item. */
-    @Nullable
-    String fault;
+    /** Whether it has a geometry, which may be null. */
+    final boolean hasGeometry;
 
-    boolean foreignCrs;
+    final boolean isFeature;
 
     /** Whether it had more members than are kept. */
     boolean overfull;
 
-    private boolean geometry;
-    private @Nullable JsonRecord properties;
+    private List<JsonValue> properties = List.of();
 
-    /** An object's members, with no meaning given to any. */
-    static JsonRecord of(String object) {
-        return JsonText.read(object, JsonRecord::members);
+    JsonRecord(JsonValue value) {
+        this(value.children(), value.isArray());
     }
 
-    /** Takes the member whose value the parser is on, and leaves the parser on that value's last token. */
-    void add(String name, JsonParser json) {
-        JsonToken token = json.currentToken();
-        if (name.equals("geometry") && (token == JsonToken.START_OBJECT || token == JsonToken.VALUE_NULL)) {
-            addGeometry(json);
-        } else if (name.equals("properties") && token == JsonToken.START_OBJECT) {
-            properties = members(json);
-        } else {
-            addPlain(name, json);
+    JsonRecord(List<JsonValue> members, boolean numbered) {
+        boolean geometry = false;
+        boolean feature = false;
+        for (JsonValue member : members) {
+            geometry |= member.name.equals(GEOMETRY) && (member.isObject() || member.isNull());
+            feature |= member.name.equals("type") && member.text().equals("Feature");
         }
-    }
-
-    /**
-     * After the last member. Its properties come to the top. In a feature, those with a value win over its own members.
-     *
-     * @param wanted names of columns, of which those with dots are looked for in nested members
-     */
-    void finish(Collection<String> wanted) {
-        if (geometry) {
-            remove("type");
-            remove("bbox");
-            remove("properties");
+        hasGeometry = geometry;
+        isFeature = feature;
+        for (JsonValue member : members) {
+            if (member.name.equals(PROPERTIES) && (member.isObject() || member.isNull())) {
+                properties = member.children();
+            } else if (!geometry || !(member.name.equals("type") || member.name.equals("bbox"))) {
+                put(numbered ? Integer.toString(names.size() + 1) : member.name, member);
+            }
         }
-        boolean feature = isFeature();
-        JsonRecord inner = properties;
-        if (inner != null) {
-            for (int i = 0; i < inner.names.size(); i++) {
-                String name = inner.names.get(i);
-                int own = names.indexOf(name);
-                String column = own < 0 || feature || cells.get(own).isEmpty() ? name : "properties." + name;
-                if (own < 0 || !inner.cells.get(i).isEmpty()) {
-                    remove(column);
-                    put(column, inner.cells.get(i));
-                }
-                if (inner.nested.containsKey(name)) {
-                    nested.put(column, inner.nested.get(name));
+        for (JsonValue property : properties) {
+            int own = overfull ? -1 : names.indexOf(property.name);
+            if (own < 0) {
+                put(property.name, property);
+            } else if (!property.text().isEmpty()) {
+                if ((geometry || feature || get(own).isEmpty()) && !property.name.equals(GEOMETRY)) {
+                    values.set(own, property);
+                } else {
+                    put(PROPERTIES + "." + property.name, property);
                 }
             }
         }
-        for (String path : wanted) {
-            int dot = path.indexOf('.');
-            String outer = dot < 0 ? null : nested.get(path.substring(0, dot));
-            if (outer != null && !names.contains(path)) {
-                put(path, JsonText.at(outer, path.substring(dot + 1)));
-            }
-        }
     }
 
-    boolean isFeature() {
-        return geometry || hasType("Feature");
-    }
-
-    boolean hasGeometry() {
-        return geometry;
-    }
-
-    boolean hasType(String type) {
-        int at = names.indexOf("type");
-        return at >= 0 && cells.get(at).equals(type);
-    }
-
-    private static JsonRecord members(JsonParser json) {
-        JsonRecord record = new JsonRecord();
-        while (json.nextToken() == JsonToken.PROPERTY_NAME) {
-            String name = json.currentName();
-            json.nextToken();
-            record.addPlain(name, json);
-        }
-        return record;
-    }
-
-    private void addPlain(String name, JsonParser json) {
-        boolean structure = json.currentToken().isStructStart();
-        String text = JsonText.of(json);
-        put(name, text);
-        if (structure && fault == null && (text.startsWith("{") || text.startsWith("["))) {
-            nested.put(name, text);
-        }
-    }
-
-    private void addGeometry(JsonParser json) {
-        geometry = true;
-        if (json.currentToken() == JsonToken.VALUE_NULL) {
-            fault = "the feature has no geometry";
-            return;
-        }
-        Geometry shape = Geometry.read(json);
-        foreignCrs |= shape.hasForeignCrs();
-        try {
-            Position position = shape.position();
-            put(LON, position.lon());
-            put(LAT, position.lat());
-        } catch (IllegalArgumentException e) {
-            fault = e.getMessage();
-        }
-    }
-
-    private void put(String name, String cell) {
-        if (names.size() == JsonReader.MAX_MEMBERS) {
-            overfull = true;
-            fault = "the object has over " + JsonReader.MAX_MEMBERS + " members";
-        } else {
+    void put(String name, JsonValue value) {
+        overfull |= names.size() == MAX_MEMBERS;
+        if (!overfull) {
             names.add(name);
-            cells.add(cell);
+            values.add(value);
         }
     }
 
-    private void remove(String name) {
-        int at = names.indexOf(name);
-        if (at >= 0) {
-            names.remove(at);
-            cells.remove(at);
-            nested.remove(name);
-        }
+    /** From the object to this column's value. */
+    String path(int column) {
+        JsonValue value = values.get(column);
+        return properties.contains(value) ? PROPERTIES + "." + value.name : value.name;
+    }
+
+    @Override
+    public String get(int column) {
+        return values.get(column).text();
+    }
+
+    @Override
+    public int size() {
+        return values.size();
     }
 }

@@ -1,10 +1,13 @@
 package dev.meander.transfer;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tools.jackson.core.JacksonException;
 
 /** A position as a file spells it. */
 record Position(String lat, String lon) {
@@ -12,6 +15,13 @@ record Position(String lat, String lon) {
     /** Well-known text, which has the longitude first and may have a height and a measure after the latitude. */
     private static final Pattern WKT = Pattern.compile("(?i)(?:SRID=4326;)?(?:MULTI)?POINT\\s*+Z?M?\\s*+\\(++\\s*+"
             + NUMBER + "\\s++" + NUMBER + "(?:\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
+
+    private static final Pattern ANY_WKT = Pattern.compile("(?i)(?:SRID=\\d++;)?(?:MULTI)?POINT[ ZM]*+\\(");
+
+    /** Well-known binary in hexadecimal, as PostGIS prints it: a byte order, a type, perhaps an SRID, and numbers. */
+    private static final Pattern WKB = Pattern.compile("0[01](?:\\p{XDigit}{8}){5,10}");
+
+    private static final int WKB_HAS_SRID = 0x20000000;
 
     private static final Pattern PAIR =
             Pattern.compile("[(\\[]?\\s*+" + NUMBER + "[,;\\s]++" + NUMBER + "\\s*+[)\\]]?");
@@ -21,45 +31,111 @@ record Position(String lat, String lon) {
      *
      * @param column its name, which alone can tell the order of two bare numbers
      */
-    static Position ofCell(String column, String cell) {
-        String text = cell.strip();
+    static Position of(String column, JsonValue cell) {
+        if (cell.isObject()) {
+            return ofObject(column, cell);
+        }
+        String text = cell.text().strip();
         Matcher point = WKT.matcher(text);
         if (point.matches()) {
             return new Position(point.group(2), point.group(1));
+        } else if (WKB.matcher(text).matches()) {
+            return ofBinary(column, text);
         }
-        Matcher pair = PAIR.matcher(text);
-        if (pair.matches()) {
+        List<String> pair = pair(text);
+        if (!pair.isEmpty()) {
             if (hasLatitudeFirst(column)) {
-                return new Position(pair.group(1), pair.group(2));
+                return new Position(pair.getFirst(), pair.getLast());
             } else if (Columns.plain(column).matches("(long?|lng)lat")) {
-                return new Position(pair.group(2), pair.group(1));
+                return new Position(pair.getLast(), pair.getFirst());
             }
-            throw new IllegalArgumentException("the position " + Columns.quote(cell) + " does not say which number is"
-                    + " the latitude; call its column lat_lon or lon_lat or, in JSON, give a path such as --lat-column "
-                    + Columns.quote(column + ".0"));
+            throw new IllegalArgumentException("the position " + Columns.quote(text) + " does not say which number is"
+                    + " the latitude; if it is the first, give --lat-column " + Columns.quote(column + ".0")
+                    + " --lon-column " + Columns.quote(column + ".1") + ", and otherwise swap them");
         }
-        try {
-            if (text.startsWith("{")) {
-                return ofObject(text);
-            }
-        } catch (JacksonException e) {
-            throw new IllegalArgumentException("the position " + Columns.quote(cell) + " is not JSON", e);
+        JsonValue parsed = cell.parsed();
+        if (parsed.isObject()) {
+            return ofObject(column, parsed);
         }
-        throw new IllegalArgumentException("the position " + Columns.quote(cell)
-                + (text.isEmpty() ? " is empty" : " is not one point in degrees, such as POINT (13.4 52.5)"));
+        throw notAPoint(text);
+    }
+
+    /** The two numbers of a text such as {@code 52.5, 13.4}, or none. */
+    static List<String> pair(String text) {
+        Matcher pair = PAIR.matcher(text);
+        return pair.matches() ? List.of(pair.group(1), pair.group(2)) : List.of();
+    }
+
+    /** Whether the text is meant as a position, though it may be in another system or in no known order. */
+    static boolean isSpelled(String text) {
+        List<String> pair = pair(text.strip());
+        return pair.isEmpty()
+                ? ANY_WKT.matcher(text).lookingAt()
+                        || (WKB.matcher(text).matches() && text.matches("(?:0101|0000000001).*"))
+                : pair.stream().noneMatch(number -> Double.isNaN(Coordinate.fraction(number)));
     }
 
     static boolean hasLatitudeFirst(String column) {
         return Columns.plain(column).matches("lat(lon|lng).*");
     }
 
-    /** A GeoJSON geometry, or an object with a latitude and a longitude. */
-    private static Position ofObject(String text) {
-        JsonRecord object = JsonRecord.of(text);
-        if (object.names.contains("type") && object.names.contains("coordinates")) {
-            return JsonText.read(text, Geometry::read).position();
+    private static Position ofBinary(String column, String hex) {
+        ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(hex));
+        int type = bytes.order(bytes.get() == 0 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN)
+                .getInt();
+        if ((type & WKB_HAS_SRID) != 0 && bytes.getInt() != 4326) {
+            throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
+        } else if ((type & 0xFFFF) % 1000 != 1 || bytes.remaining() < 2 * Double.BYTES) {
+            throw notAPoint(hex);
         }
-        Columns columns = new Columns(object.names, Map.of(), List.of(Field.LAT, Field.LON));
-        return columns.position(object.cells);
+        String lon = Double.toString(bytes.getDouble());
+        return new Position(Double.toString(bytes.getDouble()), lon);
+    }
+
+    /** A GeoJSON geometry, an object with a latitude and a longitude, or one with a position. */
+    private static Position ofObject(String column, JsonValue object) {
+        JsonValue type = object.get("type");
+        JsonValue point = object.get("coordinates");
+        JsonValue parts = object.get("geometries");
+        if (parts != null && parts.children().size() == 1) {
+            JsonValue only = parts.children().getFirst();
+            if (only.get("crs") instanceof JsonValue crs && Crs.isForeign("crs", crs)) {
+                throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
+            }
+            return of(column, only);
+        } else if (type != null && (point != null || parts != null)) {
+            while (point != null && point.children().size() == 1) {
+                point = point.children().getFirst();
+            }
+            if (point == null
+                    || !List.of("point", "multipoint").contains(type.text().toLowerCase(Locale.ROOT))
+                    || point.children().stream().anyMatch(JsonValue::isArray)) {
+                throw new IllegalArgumentException(
+                        "the geometry is a " + Columns.quote(type.text()) + ", and only a single point can be an item");
+            } else if (point.children().size() < 2) {
+                throw new IllegalArgumentException("the Point needs a longitude and a latitude");
+            }
+            return new Position(
+                    point.children().get(1).text(), point.children().getFirst().text());
+        }
+        JsonRecord record = new JsonRecord(object);
+        if (Columns.coordinates(record.names, Map.of()) < 2) {
+            throw notAPoint(object.text());
+        }
+        Columns columns = new Columns(record.names, Map.of(), List.of(Field.LAT, Field.LON, Field.POSITION));
+        if (columns.doubt != null) {
+            throw new IllegalArgumentException(columns.doubt);
+        }
+        return columns.value(Field.POSITION, record) instanceof JsonValue inner
+                ? of(column + "." + columns.name(Field.POSITION), inner)
+                : columns.position(record);
+    }
+
+    private static IllegalArgumentException notAPoint(String text) {
+        return new IllegalArgumentException(
+                text.isEmpty()
+                        ? "the position is empty"
+                        : "the position " + Columns.quote(text)
+                                + " is not one point in degrees, such as POINT (13.4 52.5)");
     }
 }

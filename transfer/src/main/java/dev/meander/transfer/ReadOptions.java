@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param format null to go by the file's name, and then by its first character
  * @param encoding a byte-order mark overrides it
  * @param layer for every row, unless {@code columns} chooses a layer column; null to go by the file
- * @param columns a column's name, or its number from 1, where the names do not tell; empty for no column
+ * @param columns a column's name, or its number from 1, or a path, where the names do not tell; empty for no column
  * @param restAsValue whether the columns that are left over become the value, as a JSON object
  * @param verbatim whether to keep the apostrophes that stop a spreadsheet from running a cell
- * @param fieldColumns the names of columns that each become a field
+ * @param fieldColumns the columns that each become a field, perhaps as {@code NAME=COLUMN}
  */
 public record ReadOptions(
         @Nullable Format format,
@@ -25,7 +25,8 @@ public record ReadOptions(
         Map<Field, String> columns,
         boolean restAsValue,
         boolean verbatim,
-        List<String> fieldColumns) {
+        List<String> fieldColumns,
+        Overrides overrides) {
     public static final ReadOptions DEFAULTS = new ReadOptions(null, UTF_8, null, Map.of(), false, false);
 
     public ReadOptions(
@@ -35,6 +36,6 @@ public record ReadOptions(
             Map<Field, String> columns,
             boolean restAsValue,
             boolean verbatim) {
-        this(format, encoding, layer, columns, restAsValue, verbatim, List.of());
+        this(format, encoding, layer, columns, restAsValue, verbatim, List.of(), Overrides.NONE);
     }
 }

@@ -1,6 +1,5 @@
 package dev.meander.transfer;
 
-import com.google.common.hash.Hashing;
 import dev.meander.protocol.Fingerprints;
 import java.util.function.Consumer;
 
@@ -19,8 +18,7 @@ public final class Repeats implements Consumer<Row> {
         if (!isComplete()) {
             return;
         }
-        String name = row.layer().length() + ":" + row.layer() + row.id();
-        if (seen.add(Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong())) {
+        if (seen.add(row.fingerprint())) {
             names++;
         } else if (count++ == 0) {
             firstLine = row.line();

@@ -4,14 +4,14 @@ package dev.meander.transfer;
 public interface Report {
     Report NOBODY = new Report() {
         @Override
-        public void badRow(long line, String why) {}
+        public void badRows(long line, long count, String why) {}
 
         @Override
         public void note(String text) {}
     };
 
-    /** The row is not imported. */
-    void badRow(long line, String why);
+    /** So many rows, from this line on, are not imported. */
+    void badRows(long line, long count, String why);
 
     /** Something was assumed or left out. */
     void note(String text);

@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import com.google.common.hash.Hashing;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
 import java.time.Duration;
@@ -32,6 +33,13 @@ public record Row(
     /** As an export would give it, but for its version. */
     public Item item() {
         return new Item(layer, id, lat, lon, value, 0, fields, ttl);
+    }
+
+    /** Of its layer and id. */
+    long fingerprint() {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(layer.length() + ":" + layer + id)
+                .asLong();
     }
 
     /** About what it takes to store. */

@@ -1,6 +1,7 @@
 package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
 import dev.meander.client.Item;
@@ -8,6 +9,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.protocol.FieldValues;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumMap;
@@ -17,11 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,20 +37,30 @@ final class Rows {
     private static final int MAX_BAD_AT_START = 1000;
 
     private static final int MAX_NOTES = 20;
+    private static final int MAX_HELD_ROWS = 1000;
+    private static final int MAX_HELD_BYTES = 16 << 20;
 
     final ReadOptions options;
     /** The options' columns. A layer that is given rules out a layer column that is not asked for. */
     final Map<Field, String> chosen = new EnumMap<>(Field.class);
 
+    private final Overrides overrides;
+    private final FieldColumns fieldColumns;
+    private final Sides sides = new Sides();
+    private final List<Row> held = new ArrayList<>();
     private final Report report;
     private final Consumer<Row> sink;
     private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
+    private long heldBytes;
+    private long reports;
     private long good;
     private long bad;
 
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
+        overrides = options.overrides();
+        fieldColumns = new FieldColumns(options.fieldColumns());
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
@@ -66,26 +77,119 @@ final class Rows {
         return bad;
     }
 
-    /** @param guarded whether cells may carry a {@link Guard} */
-    void accept(long line, Columns columns, List<String> cells, boolean guarded) {
+    /** Throws unless a table has the columns that the options name, under headings that leave no doubt. */
+    void checkHeader(Columns columns) {
+        fieldColumns.requireAmong(columns);
+        overrides.sideColumns().forEach(name -> columns.require("--side-column", name));
+        checkHeadings(columns);
+    }
+
+    private void checkHeadings(Columns columns) {
+        if (columns.doubt != null && !overrides.settlesSigns()) {
+            throw new BadFileException(columns.doubt);
+        }
+    }
+
+    /** Throws if the cell or member names another system of coordinates. */
+    void checkCrs(long line, String name, JsonValue value) {
+        if (value.name.equals("transform") && value.get("scale") != null && value.get("translate") != null) {
+            throw new BadFileException("line " + line + ": positions are on a grid, as in TopoJSON; " + Crs.CONVERT);
+        } else if (!overrides.assumeWgs84() && Crs.isForeign(name, value)) {
+            throw new BadFileException("line " + line + ": " + Columns.quote(name) + Crs.FOREIGN + Crs.OVERRIDE);
+        }
+    }
+
+    /**
+     * Null if the row is bad, which has then been reported.
+     *
+     * @param guarded whether cells may carry a {@link Guard}
+     * @throws BadFileException if the row shows that the file's positions cannot be taken as they are
+     */
+    @Nullable
+    Row toRow(long line, Columns columns, List<String> cells, boolean guarded) {
         if (columns != lastColumns) {
             lastColumns = columns;
+            checkHeadings(columns);
             noteLeftOut(columns);
         }
+        // Numbers in another system are mostly out of range, and it is the system that should be named.
+        forEachUnused(columns, cells, (name, value) -> checkCrs(line, name, value));
         Row row;
         try {
-            row = toRow(line, columns, cells, guarded && !options.verbatim());
+            row = parse(line, columns, cells, guarded && !options.verbatim());
         } catch (IllegalArgumentException | MeanderException e) {
             reject(line, String.valueOf(e.getMessage()));
-            return;
+            return null;
         }
+        if (!overrides.settlesSigns()) {
+            forEachUnused(columns, cells, (name, value) -> {
+                if (value.isScalar() && !name.equals("layer")) {
+                    sides.add(row, name, value.text());
+                }
+            });
+        }
+        return row;
+    }
+
+    /** With the members of objects at any depth, those of the position included. */
+    private void forEachUnused(Columns columns, List<String> cells, BiConsumer<String, JsonValue> action) {
+        for (int column : columns.rest) {
+            if (new Columns.Place(column, "").value(cells) instanceof JsonValue value) {
+                String name = columns.names.get(column);
+                // Columns of one name, or of none, are told apart by their numbers.
+                boolean unique = columns.place(name) instanceof Columns.Place first && first.column() == column;
+                forEachMember(unique ? name : Integer.toString(column + 1), value, action);
+            }
+        }
+        if (columns.value(Field.POSITION, cells) instanceof JsonValue position) {
+            JsonValue parsed = position.isScalar() && position.text().startsWith("{") ? position.parsed() : position;
+            if (parsed.isObject()) {
+                forEachMember(columns.name(Field.POSITION), parsed, action);
+            }
+        }
+    }
+
+    private static void forEachMember(String name, JsonValue value, BiConsumer<String, JsonValue> action) {
+        action.accept(name, value);
+        if (value.isObject()) {
+            value.children().forEach(member -> forEachMember(name + "." + member.name, member, action));
+        }
+    }
+
+    /** Rows wait while later ones may yet show that the import must stop. */
+    void save(Row row) {
         good++;
-        sink.accept(row);
+        held.add(row);
+        heldBytes += row.bytes();
+        boolean waits = sides.isInDoubt() || (good <= MAX_HELD_ROWS && fieldColumns.isWaiting());
+        if (!waits || held.size() == MAX_HELD_ROWS || heldBytes > MAX_HELD_BYTES) {
+            release();
+        }
+    }
+
+    void release() {
+        sides.decide(good);
+        held.forEach(sink);
+        held.clear();
+        heldBytes = 0;
+    }
+
+    /** After the last row. */
+    void finish() {
+        if (good > 0) {
+            fieldColumns.requireSeen();
+        }
+        release();
     }
 
     void reject(long line, String why) {
-        report.badRow(line, why);
-        if (++bad == MAX_BAD_AT_START && good == 0) {
+        reject(line, 1, why);
+    }
+
+    void reject(long line, long count, String why) {
+        report.badRows(line, count, why);
+        bad += count;
+        if (++reports == MAX_BAD_AT_START && good == 0) {
             throw new BadFileException("the first " + bad + " rows are all bad, the last at line " + line + ": " + why);
         }
     }
@@ -113,7 +217,8 @@ final class Rows {
 
     private void noteLeftOut(Columns columns) {
         List<String> rest = Arrays.stream(columns.rest)
-                .filter(column -> options.fieldColumns().stream().noneMatch(name -> columns.indexOf(name) == column))
+                .filter(column -> !fieldColumns.takes(columns, column))
+                .filter(column -> overrides.sideColumns().stream().noneMatch(columns.names.get(column)::equals))
                 .mapToObj(columns.names::get)
                 .filter(name -> !name.isBlank())
                 .toList();
@@ -132,61 +237,40 @@ final class Rows {
         }
     }
 
-    private Row toRow(long line, Columns columns, List<String> cells, boolean guarded) {
+    private Row parse(long line, Columns columns, List<String> cells, boolean guarded) {
         Position position = columns.position(cells);
-        double lat = Coordinate.parse(Field.LAT, position.lat());
-        double lon = Coordinate.parse(Field.LON, position.lon());
+        double lat = degrees(Field.LAT, position.lat(), columns, cells);
+        double lon = degrees(Field.LON, position.lon(), columns, cells);
         if (Math.abs(lat) > 90 && Math.abs(lat) <= 180 && Math.abs(lon) <= 90) {
             throw new IllegalArgumentException(
                     "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
         }
-        columns.sides.check(cells, lat, lon);
         String layer = name(line, columns.get(Field.LAYER, cells), guarded);
         if (layer.isEmpty()) {
             layer = Objects.requireNonNullElse(options.layer(), Item.DEFAULT_LAYER);
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        Map<String, Object> fields = fields(columns, cells);
+        Map<String, Object> fields = fieldColumns.of(columns, cells);
         Duration ttl = ttl(columns.get(Field.TTL, cells));
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);
         return new Row(line, layer, id, lat, lon, value, fields, ttl, ttl == null ? put : put.ttl(ttl));
     }
 
-    private Map<String, Object> fields(Columns columns, List<String> cells) {
-        String object = columns.get(Field.FIELDS, cells);
-        if (object.isBlank() && options.fieldColumns().isEmpty()) {
-            return Map.of();
+    private double degrees(Field field, String text, Columns columns, List<String> cells) {
+        double degrees = Coordinate.parse(field, text);
+        boolean reversed = field == Field.LAT ? overrides.southPositive() : overrides.westPositive();
+        // A compass letter has given its sign already.
+        if (reversed && !text.matches(".*\\p{L}\\h*")) {
+            degrees = 0 - degrees;
         }
-        Map<String, Object> fields = new TreeMap<>();
-        if (!object.isBlank()) {
-            try {
-                if (!(JsonReader.JSON.readValue(object, Object.class) instanceof Map<?, ?> given)) {
-                    throw notAnObject();
-                }
-                given.forEach((name, value) -> {
-                    if (value != null && !value.equals(Double.NaN)) {
-                        fields.put((String) name, value instanceof Number number ? FieldValues.of(number) : value);
-                    }
-                });
-            } catch (JacksonException e) {
-                throw notAnObject();
-            }
+        for (String column : overrides.sideColumns()) {
+            columns.require("--side-column", column);
+            degrees = Sides.apply(
+                    field, degrees, requireNonNull(columns.place(column)).text(cells));
         }
-        for (String name : options.fieldColumns()) {
-            int column = columns.indexOf(name);
-            if (column < 0) {
-                note(name, () -> "some or all rows have no column " + Columns.quote(name) + " to make a field of");
-            } else if (column < cells.size() && !cells.get(column).isEmpty()) {
-                fields.put(name, FieldValues.guess(requireDecoded(cells.get(column))));
-            }
-        }
-        return fields;
-    }
-
-    private static IllegalArgumentException notAnObject() {
-        return new IllegalArgumentException("fields must be a JSON object; --fields-column '' leaves that column out");
+        return degrees;
     }
 
     private static @Nullable Duration ttl(String cell) {
@@ -233,7 +317,7 @@ final class Rows {
                 putUnique(
                         object,
                         encoded.isEmpty() ? "value" : "value_base64",
-                        columns.indexOf(columns.name(field)),
+                        columns.indexOf(field),
                         encoded.isEmpty() ? text : encoded);
             }
             return requireDecoded(object.toString()).getBytes(UTF_8);

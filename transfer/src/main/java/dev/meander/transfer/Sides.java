@@ -1,54 +1,123 @@
 package dev.meander.transfer;
 
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The columns that give a coordinate's side apart from its number, as in {@code LATITUDE,N/S,LONGITUDE,E/W}. */
+/**
+ * Finds the unused columns that give a coordinate's side apart from its number, as in {@code 34.6,S,58.4,W}. They are
+ * known by their cells, whatever their names. A column of sizes or of winds has an S too, but among other things.
+ */
 final class Sides {
-    private static final String OF_LATITUDE = "lat(?:itude)?";
-    private static final String OF_LONGITUDE = "lon(?:g|gitude)?|lng";
+    private static final int NORTH = 1;
+    private static final int SOUTH = 2;
+    private static final int EAST = 4;
+    private static final int WEST = 8;
 
-    private static final Pattern NORTH_OR_SOUTH = heading(OF_LATITUDE, "n(?:or)?s|north(?:or)?south");
-    private static final Pattern EAST_OR_WEST = heading(OF_LONGITUDE, "e(?:or)?w|east(?:or)?west");
+    /** O is east in German and Dutch, and west in Spanish and French. */
+    private static final Map<String, Integer> WORDS = Stream.of(
+                    Map.entry(NORTH, "n north northern nord norte noord 北"),
+                    Map.entry(SOUTH, "s south southern sud süd sur sul zuid 南"),
+                    Map.entry(EAST, "e east eastern est este leste ost oost 东 東"),
+                    Map.entry(WEST, "w west western ouest oeste ovest 西"),
+                    Map.entry(EAST | WEST, "o"),
+                    Map.entry(NORTH | EAST, "ne n/e"),
+                    Map.entry(NORTH | WEST, "nw n/w"),
+                    Map.entry(SOUTH | EAST, "se s/e"),
+                    Map.entry(SOUTH | WEST, "sw s/w"))
+            .flatMap(
+                    side -> Splitter.on(' ').splitToStream(side.getValue()).map(word -> Map.entry(word, side.getKey())))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
 
-    private final List<String> names;
-    private final int[] ofLatitude;
-    private final int[] ofLongitude;
+    private static final Pattern UNKNOWN = Pattern.compile("[^\\p{L}\\d]*|(?i)n/?a");
+    private static final Pattern OF_SIDES = Pattern.compile("(?i)hem|uadr|side");
+    private static final int MAX_WORD_CHARS = 12;
+    private static final int MAX_COLUMNS = 10_000;
 
-    Sides(List<String> names) {
-        this.names = names;
-        List<String> plain = names.stream().map(Columns::plain).toList();
-        ofLatitude = matching(plain, NORTH_OR_SOUTH);
-        ofLongitude = matching(plain, EAST_OR_WEST);
-    }
+    /** A column's cells so far. */
+    private static final class Tally {
+        long present;
+        long filled;
+        /** Those with a side of the latitude, of the longitude, and of both. */
+        final long[] byAxes = new long[3];
 
-    /** Throws if the row says south or west of a positive number. */
-    void check(List<String> cells, double lat, double lon) {
-        check(cells, ofLatitude, lat, "south", "latitude");
-        check(cells, ofLongitude, lon, "west", "longitude");
-    }
-
-    private void check(List<String> cells, int[] columns, double degrees, String side, String coordinate) {
-        for (int column : columns) {
-            String cell = column < cells.size() ? cells.get(column).strip() : "";
-            if (degrees > 0 && (cell.equalsIgnoreCase(side) || cell.equalsIgnoreCase(side.substring(0, 1)))) {
-                throw new IllegalArgumentException("the column " + Columns.quote(names.get(column)) + " says " + side
-                        + ", but the " + coordinate + " is positive; make it negative, or rename that column if it"
-                        + " means something else");
-            }
+        /** Whether most rows have the column, and over three quarters of what it holds are sides of one kind. */
+        boolean isOfSides(long rows) {
+            return 2 * present > rows && 4 * Longs.max(byAxes) > 3 * filled;
         }
     }
 
-    private static Pattern heading(String coordinate, String pair) {
-        String side = "(?:hem|hemi|hemisphere|ref|dir|direction|indicator)";
-        return Pattern.compile("hemisphere|(?:gps)?(?:(?:" + coordinate + ")(?:" + side + "|" + pair + ")|(?:" + pair
-                + ")" + side + "?)");
+    private final Map<String, Tally> tallies = new HashMap<>();
+    /** By column, the first line on which it says south or west of a positive number. */
+    private final Map<String, Long> doubts = new LinkedHashMap<>();
+
+    private static int of(String cell) {
+        return cell.length() > MAX_WORD_CHARS
+                ? 0
+                : WORDS.getOrDefault(
+                        cell.replace('°', ' ').replace('.', ' ').strip().toLowerCase(Locale.ROOT), 0);
     }
 
-    private static int[] matching(List<String> names, Pattern heading) {
-        return IntStream.range(0, names.size())
-                .filter(column -> heading.matcher(names.get(column)).matches())
-                .toArray();
+    /** The degrees with the sign that a cell of {@code --side-column} gives them, if it speaks of this coordinate. */
+    static double apply(Field field, double degrees, String cell) {
+        int sides = of(cell);
+        if (!cell.isBlank() && (sides == 0 || sides == (EAST | WEST))) {
+            throw new IllegalArgumentException("the side " + Columns.quote(cell) + " is none of N, S, E and W");
+        } else if (degrees < 0 && (sides & (field == Field.LAT ? NORTH : EAST)) != 0) {
+            throw new IllegalArgumentException("the side " + Columns.quote(cell) + " is beside a negative number");
+        }
+        return degrees > 0 && (sides & (field == Field.LAT ? SOUTH : WEST)) != 0 ? -degrees : degrees;
+    }
+
+    /** An unused cell of the row. */
+    void add(Row row, String column, String cell) {
+        // SE is Sweden, and NW a German state.
+        int sides = (cell.equalsIgnoreCase("se") || cell.equalsIgnoreCase("nw"))
+                        && !OF_SIDES.matcher(column).find()
+                ? 0
+                : of(cell);
+        Tally tally = sides != 0 || tallies.size() < MAX_COLUMNS
+                ? tallies.computeIfAbsent(column, _ -> new Tally())
+                : tallies.get(column);
+        if (tally == null) {
+            return;
+        }
+        tally.present++;
+        // A mark for "unknown" says nothing about its column.
+        if (cell.length() > 3 || sides != 0 || !UNKNOWN.matcher(cell).matches()) {
+            tally.filled++;
+        }
+        if (sides != 0) {
+            tally.byAxes[sides < EAST ? 0 : sides % EAST == 0 ? 1 : 2]++;
+        }
+        if (((sides & SOUTH) != 0 && row.lat() > 0) || ((sides & WEST) != 0 && row.lon() > 0)) {
+            doubts.putIfAbsent(column, row.line());
+        }
+    }
+
+    /** Whether some rows should wait for {@link #decide}, which later rows will help. */
+    boolean isInDoubt() {
+        return !doubts.isEmpty();
+    }
+
+    /** Throws if a column in doubt is one of sides. */
+    void decide(long rows) {
+        doubts.keySet().removeIf(column -> !requireNonNull(tallies.get(column)).isOfSides(rows));
+        doubts.forEach((column, line) -> {
+            throw new BadFileException("line " + line + ": the column " + Columns.quote(column)
+                    + " says south or west of a positive number. If that is the position's side, give "
+                    + doubts.keySet().stream()
+                            .map(name -> Overrides.option("--side-column", name))
+                            .collect(Collectors.joining(" "))
+                    + ". If it means something else, give --assume-wgs84");
+        });
     }
 }

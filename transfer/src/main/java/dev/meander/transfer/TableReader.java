@@ -3,11 +3,14 @@ package dev.meander.transfer;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Reads CSV and TSV. */
 final class TableReader {
@@ -19,6 +22,7 @@ final class TableReader {
         Columns columns;
         try {
             columns = new Columns(header.names(), rows.chosen);
+            rows.checkHeader(columns);
         } catch (BadFileException e) {
             throw new BadFileException("line " + Math.max(1, header.line()) + ": " + e.getMessage());
         }
@@ -29,8 +33,9 @@ final class TableReader {
         }
         boolean padded = header.isPadded(start);
         boolean spacedQuotes = padded || start.contains(header.separator() + " \"");
+        Ending ending = new Ending(text);
         Iterator<TableRecord> records =
-                TableRecord.read(text, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
+                TableRecord.read(ending, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
         boolean pastTitle = false;
         try {
             while (records.hasNext()) {
@@ -50,13 +55,20 @@ final class TableReader {
                 // Sorting a file moves its header down among the rows.
                 pastTitle = pastTitle || line > header.line() || columns.hasPosition(cells);
                 if (!pastTitle) {
+                    Overrides overrides = rows.options.overrides();
+                    if (!overrides.settlesSigns() && cells.stream().anyMatch(Crs::isMentioned)) {
+                        throw new BadFileException("line " + line + ": the title" + Crs.FOREIGN + Crs.OVERRIDE);
+                    }
                     rows.note("title", () -> "the text at line " + line + " is taken for a title");
-                } else if (fits(line, cells, columns, rows)) {
-                    rows.accept(
+                } else if (fits(line, cells, columns, rows, () -> !records.hasNext() && ending.isMidLine())) {
+                    Row row = rows.toRow(
                             line,
                             columns,
                             padded ? cells.stream().map(String::strip).toList() : cells,
                             true);
+                    if (row != null) {
+                        rows.save(row);
+                    }
                 }
             }
         } catch (UncheckedIOException e) {
@@ -68,8 +80,12 @@ final class TableReader {
         }
     }
 
-    /** A row of another width has most likely slipped, and its coordinates may be something else's. */
-    private static boolean fits(long line, List<String> cells, Columns columns, Rows rows) {
+    /**
+     * A row of another width may have slipped, so that its coordinates are something else's.
+     *
+     * @param unended whether it is the last, and has no line break
+     */
+    private static boolean fits(long line, List<String> cells, Columns columns, Rows rows, BooleanSupplier unended) {
         int width = columns.names.size();
         if (!isBlank(cells, width)) {
             rows.reject(
@@ -79,9 +95,55 @@ final class TableReader {
             return false;
         }
         if (cells.size() < width) {
+            boolean cut = unended.getAsBoolean();
+            if ((cut || mayHaveSlipped(cells, columns))
+                    && !rows.options.overrides().shortRows()) {
+                rows.reject(
+                        line,
+                        "there are only " + cells.size() + " cells under " + width + " columns, and "
+                                + (cut ? "the file may be cut off here" : "the position may have slipped to the left")
+                                + "; --short-rows reads such rows as they stand");
+                return false;
+            }
             rows.note("short", () -> "line " + line + " ends early; the cells missing from such rows count as empty");
         }
         return true;
+    }
+
+    /** Whether a short row would have a position as well if some of its missing cells came before that. */
+    private static boolean mayHaveSlipped(List<String> cells, Columns columns) {
+        List<String> moved = new ArrayList<>(cells);
+        while (moved.size() < columns.names.size()) {
+            moved.addFirst("");
+            if (columns.hasPosition(moved)) {
+                Position position = columns.position(moved);
+                if (Math.abs(Coordinate.fraction(position.lat())) <= 90
+                        && !Double.isNaN(Coordinate.fraction(position.lon()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Remembers how the text that has been read ends. */
+    private static final class Ending extends FilterReader {
+        private char last;
+
+        Ending(Reader text) {
+            super(text);
+        }
+
+        boolean isMidLine() {
+            return last != '\n' && last != '\r';
+        }
+
+        @Override
+        public int read(char[] into, int from, int length) throws IOException {
+            int count = super.read(into, from, length);
+            last = count > 0 ? into[from + count - 1] : last;
+            return count;
+        }
     }
 
     private static boolean isBlank(List<String> cells, int from) {

@@ -2,17 +2,19 @@ package dev.meander.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files as other programs write them. In the samples, {@code `} is a double quote. */
 class OrdinaryFilesTest {
     private static final String POINT = "`geometry`:{`type`:`Point`,`coordinates`:[2,1]}";
     private static final String ITEM = "{`id`:`a`,`lat`:1,`lon`:2}";
-    private static final String OTHER = "{`id`:`z`,`lat`:8,`lon`:9}";
     private static final Map<Field, String> NUMBERED = Map.of(Field.ID, "1", Field.LAT, "2", Field.LON, "3");
 
     private static Reading read(String name, String text, Map<Field, String> columns) {
@@ -48,7 +50,10 @@ class OrdinaryFilesTest {
                 "{`id`:`a`,`geometry`:{`coordinates`:[[2,1]],`type`:`MultiPoint`}}",
                 "{`id`:`a`,`geometry`:{`type`:`GeometryCollection`,`geometries`:[{`type`:`Point`,`coordinates`:[2,1]}]}}",
                 "{`type`:`Feature`,`id`:`a`,`items`:[1,2]," + POINT + "}",
-                "{`items`:[" + OTHER + "],`id`:`a`," + POINT + "}",
+                "id,geom\na,0101000020E61000000000000000000040000000000000F03F\n",
+                "id,geom\na,000000000140000000000000003FF0000000000000\n",
+                "{`id`:`a`,`geometry`:{`x`:2,`y`:1,`spatialReference`:{`wkid`:4326}}}",
+                "{`id`:`a`,`geometry`:{`location`:{`lat`:1,`lng`:2}}}",
                 "{`features`:[`wifi`],`id`:`a`,`lat`:1,`lon`:2}",
                 "{`ttl`:60,`links`:[{`rel`:`next`}],`data`:{`tags`:[1],`stations`:[" + ITEM + "]}}",
                 "{`id`:`a`,`lat`:1,`lon`:2,`value`:NaN,`sizes`:[NaN,-Infinity],} // edited",
@@ -69,6 +74,7 @@ class OrdinaryFilesTest {
             strings = {
                 "id,@id,lat,lon\na,b,1,2\n",
                 "id,position\na,`1, 2`\n",
+                "id,geom\na,0101000020110F00000000000000000040000000000000F03F\n",
                 "id,wkt\na,SRID=3857;POINT (2 1)\n",
                 "id,wkt\na,`MULTIPOINT (2 1, 4 3)`\n",
                 "{`id`:NaN,`lat`:1,`lon`:2}",
@@ -136,6 +142,35 @@ class OrdinaryFilesTest {
         assertThat(read("a.jsonl", "{`key`:{`n`:1.10},`at`:{`x`:[[]],`gps`:[2,1]}}", paths)
                         .items())
                 .containsExactly("l/1.10 1.0 2.0 ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"id;Geo point\na;1, 2\n", "{`id`:`a`,`loc`:`1,2`}", "{`id`:`a`,`geometry`:{`coordinates`:[1,2]}}"
+            })
+    void thePathsThatAMessageAdvisesReadAPair(String text) {
+        String message = Reading.with("a", text).bad.getFirst();
+        assertThat(Reading.with(
+                                "a",
+                                text,
+                                Reading.advised("--lat-column", message)[0],
+                                Reading.advised("--lon-column", message)[0])
+                        .items())
+                .containsExactly("default/a 1.0 2.0 ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3C3F786D6C20,KML",
+        "504152311504,Parquet",
+        "425A6839314159265359,bzip2",
+        "28B52FFD,zstd",
+        "1F8B08,gzip",
+        "0000270A,shapefile"
+    })
+    void anotherFormatIsNamed(String start, String format) {
+        assertThatThrownBy(() -> Reading.of("a.csv", HexFormat.of().parseHex(start), ReadOptions.DEFAULTS))
+                .hasMessageContaining(format);
     }
 
     @Test

@@ -91,7 +91,8 @@ class RoundTripTest {
 
     @Test
     void chosenColumnsBecomeFields() throws IOException {
-        ReadOptions options = new ReadOptions(null, UTF_8, null, Map.of(), false, false, List.of("battery", "zip"));
+        ReadOptions options =
+                new ReadOptions(null, UTF_8, null, Map.of(), false, false, List.of("battery", "zip"), Overrides.NONE);
         Reading reading =
                 Reading.of("a.csv", "id,lat,lon,battery,zip\na,1,2,80,01234\nb,1,2,,true\n".getBytes(UTF_8), options);
         assertThat(reading.rows)
