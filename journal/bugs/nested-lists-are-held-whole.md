@@ -1,4 +1,4 @@
-# An import holds a list inside another list's element in memory
+# An import held a list inside another list's element in memory
 
 ## Found by
 
@@ -14,12 +14,12 @@ An element may be an item whose position comes after a list of its own, so it is
 
 ## Fix
 
-This is open, for lack of time. Left to try: once a member is larger than any item can be, give up on its element, and read on from the buffered tokens into the file. The elements that are held must be searched first, since the last row of an id wins.
+Every JSON value is read ahead by at most 20 MB. One that does not end by then is no item, and is streamed: first what was read ahead, then the rest of the file. See [the design](../import-refusals.md).
 
 ## Cost
 
-None.
+An item may have about 200,000 JSON values.
 
 ## Test
 
-The expected failure `ExactImportTest.aListInsideAnElementIsNotHeldWhole`.
+`ExactImportTest.aListInsideAnElementIsNotHeldWhole`.

@@ -254,8 +254,8 @@ final class ItemFinder implements JsonReader.Items {
 
     /** Of a list of items. */
     private void readElement(JsonValue element, String path, JsonValue list, Omissions omitted) {
-        if ((element.get("type") instanceof JsonValue type && type.text().equals("FeatureCollection"))
-                || element.isList()) {
+        JsonValue type = element.get("type");
+        if ((type != null && type.text().equals("FeatureCollection")) || element.isList()) {
             search(element, path, true, omitted);
         } else {
             items.accept(element, new JsonRecord(element), path, list);

@@ -31,7 +31,7 @@ final class JsonValue {
     /** Of a whole value, in characters and {@link #OVERHEAD}s. That is about the bytes that it takes in memory. */
     private static final long MAX_SIZE = 20_000_000;
 
-    private static final int OVERHEAD = 100;
+    private static final long OVERHEAD = 100;
 
     /** How MongoDB's Extended JSON writes ids and numbers. */
     private static final Set<String> WRAPPERS =
@@ -259,11 +259,13 @@ final class JsonValue {
                 size -= last.size;
                 last.fill(limit - size);
                 size += last.size;
-            } else if (readChild() instanceof JsonValue child) {
+                continue;
+            }
+            JsonValue child = readChild();
+            whole = child == null;
+            if (child != null) {
                 children.add(child);
                 size += child.size;
-            } else {
-                whole = true;
             }
         }
     }

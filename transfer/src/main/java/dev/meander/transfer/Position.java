@@ -99,7 +99,8 @@ record Position(String lat, String lon) {
         JsonValue parts = object.get("geometries");
         if (parts != null && parts.children().size() == 1) {
             JsonValue only = parts.children().getFirst();
-            if (only.get("crs") instanceof JsonValue crs && Crs.isForeign("crs", crs)) {
+            JsonValue crs = only.get("crs");
+            if (crs != null && Crs.isForeign("crs", crs)) {
                 throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
             }
             return of(column, only);
@@ -126,9 +127,8 @@ record Position(String lat, String lon) {
         if (columns.doubt != null) {
             throw new IllegalArgumentException(columns.doubt);
         }
-        return columns.value(Field.POSITION, record) instanceof JsonValue inner
-                ? of(column + "." + columns.name(Field.POSITION), inner)
-                : columns.position(record);
+        JsonValue inner = columns.value(Field.POSITION, record);
+        return inner != null ? of(column + "." + columns.name(Field.POSITION), inner) : columns.position(record);
     }
 
     private static IllegalArgumentException notAPoint(String text) {

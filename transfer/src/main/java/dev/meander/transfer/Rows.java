@@ -60,7 +60,7 @@ final class Rows {
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
         overrides = options.overrides();
-        fieldColumns = new FieldColumns(options.fieldColumns());
+        fieldColumns = new FieldColumns(options.fieldColumns(), text -> note("separators", "", () -> text));
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
@@ -112,40 +112,40 @@ final class Rows {
             checkHeadings(columns);
             noteLeftOut(columns);
         }
-        // Numbers in another system are mostly out of range, and it is the system that should be named.
-        forEachUnused(columns, cells, (name, value) -> checkCrs(line, name, value));
         Row row;
         try {
             row = parse(line, columns, cells, guarded && !options.verbatim());
         } catch (IllegalArgumentException | MeanderException e) {
+            // Numbers in another system are mostly out of range, and it is the system that should be named.
+            checkUnused(line, columns, cells, 0, 0);
             reject(line, String.valueOf(e.getMessage()));
             return null;
         }
-        if (!overrides.settlesSigns()) {
-            forEachUnused(columns, cells, (name, value) -> {
-                if (value.isScalar() && !name.equals("layer")) {
-                    sides.add(row, name, value.text());
-                }
-            });
-        }
+        checkUnused(line, columns, cells, row.lat(), row.lon());
         return row;
     }
 
-    /** With the members of objects at any depth, those of the position included. */
-    private void forEachUnused(Columns columns, List<String> cells, BiConsumer<String, JsonValue> action) {
+    /** For a system of coordinates or a side, also in the members of objects and of the position. */
+    private void checkUnused(long line, Columns columns, List<String> cells, double lat, double lon) {
+        BiConsumer<String, JsonValue> check = (name, value) -> {
+            checkCrs(line, name, value);
+            if (value.isScalar() && !overrides.settlesSigns() && !name.equals("layer")) {
+                sides.add(line, name, value.text(), lat, lon);
+            }
+        };
         for (int column : columns.rest) {
-            if (new Columns.Place(column, "").value(cells) instanceof JsonValue value) {
-                String name = columns.names.get(column);
+            JsonValue value = new Columns.Place(column, "").value(cells);
+            String name = columns.names.get(column);
+            Columns.Place first = columns.place(name);
+            if (value != null) {
                 // Columns of one name, or of none, are told apart by their numbers.
-                boolean unique = columns.place(name) instanceof Columns.Place first && first.column() == column;
-                forEachMember(unique ? name : Integer.toString(column + 1), value, action);
+                forEachMember(
+                        first != null && first.column() == column ? name : Integer.toString(column + 1), value, check);
             }
         }
-        if (columns.value(Field.POSITION, cells) instanceof JsonValue position) {
-            JsonValue parsed = position.isScalar() && position.text().startsWith("{") ? position.parsed() : position;
-            if (parsed.isObject()) {
-                forEachMember(columns.name(Field.POSITION), parsed, action);
-            }
+        JsonValue position = columns.value(Field.POSITION, cells);
+        if (position != null && (position.isObject() || position.text().startsWith("{"))) {
+            forEachMember(columns.name(Field.POSITION), position.parsed(), check);
         }
     }
 
@@ -251,7 +251,7 @@ final class Rows {
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        Map<String, Object> fields = fieldColumns.of(columns, cells);
+        Map<String, Object> fields = fieldColumns.of(columns, cells, position);
         Duration ttl = ttl(columns.get(Field.TTL, cells));
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);

@@ -77,8 +77,8 @@ final class Sides {
         return degrees > 0 && (sides & (field == Field.LAT ? SOUTH : WEST)) != 0 ? -degrees : degrees;
     }
 
-    /** An unused cell of the row. */
-    void add(Row row, String column, String cell) {
+    /** An unused cell of a row at this position. */
+    void add(long line, String column, String cell, double lat, double lon) {
         // SE is Sweden, and NW a German state.
         int sides = (cell.equalsIgnoreCase("se") || cell.equalsIgnoreCase("nw"))
                         && !OF_SIDES.matcher(column).find()
@@ -98,8 +98,8 @@ final class Sides {
         if (sides != 0) {
             tally.byAxes[sides < EAST ? 0 : sides % EAST == 0 ? 1 : 2]++;
         }
-        if (((sides & SOUTH) != 0 && row.lat() > 0) || ((sides & WEST) != 0 && row.lon() > 0)) {
-            doubts.putIfAbsent(column, row.line());
+        if (((sides & SOUTH) != 0 && lat > 0) || ((sides & WEST) != 0 && lon > 0)) {
+            doubts.putIfAbsent(column, line);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /** Reads CSV and TSV. */
 final class TableReader {
@@ -36,6 +37,7 @@ final class TableReader {
         Ending ending = new Ending(text);
         Iterator<TableRecord> records =
                 TableRecord.read(ending, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
+        Totals totals = new Totals();
         boolean pastTitle = false;
         try {
             while (records.hasNext()) {
@@ -66,7 +68,10 @@ final class TableReader {
                             columns,
                             padded ? cells.stream().map(String::strip).toList() : cells,
                             true);
-                    if (row != null) {
+                    if (row != null && totals.isTotal(row)) {
+                        rows.reject(
+                                line, "this is a row of totals, whose position is the sum of the others; delete it");
+                    } else if (row != null) {
                         rows.save(row);
                     }
                 }
@@ -124,6 +129,24 @@ final class TableReader {
             }
         }
         return false;
+    }
+
+    /** The sums of the coordinates so far. */
+    private static final class Totals {
+        private static final Pattern LABEL = Pattern.compile("(?i)(?:grand )?(?:total|sum|gesamt|ergebnis|somme)\\D*");
+        private static final double ROUNDING = 0.01;
+
+        private long count;
+        private double lat;
+        private double lon;
+
+        /** Adds the row. Its id alone does not tell, since a place may be called Total. */
+        boolean isTotal(Row row) {
+            boolean sum = count++ > 1 && Math.abs(row.lat() - lat) < ROUNDING && Math.abs(row.lon() - lon) < ROUNDING;
+            lat += row.lat();
+            lon += row.lon();
+            return sum && LABEL.matcher(row.id()).matches();
+        }
     }
 
     /** Remembers how the text that has been read ends. */

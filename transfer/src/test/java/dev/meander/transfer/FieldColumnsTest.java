@@ -41,6 +41,22 @@ class FieldColumnsTest {
     }
 
     @Test
+    void thePositionsTellWhetherACommaIsADecimalOne() {
+        assertThat(Reading.with("a", "id;lat;lon;f\na;1,5;2;35,5\nb;1;2;1.200\nc;1;2;007\nd;1;2\n", "--field-column=f")
+                        .rows)
+                .extracting(row -> row.fields().get("f"))
+                .containsExactly(35.5, 1200.0, "007", null);
+        Reading points = Reading.with("a", "id;lat;lon;f\na;1.5;2;1,200\nb;1;2;1.200\n", "--field-column=f");
+        assertThat(points.rows).extracting(row -> row.fields().get("f")).containsExactly("1,200", 1.2);
+        assertThat(points.notes).singleElement().asString().contains("1,200");
+    }
+
+    @Test
+    void aColumnThatAllRowsEndBeforeIsThere() {
+        assertThat(fields("id,lat,lon,f\na,1,2\n", "--field-column=f")).isEmpty();
+    }
+
+    @Test
     void jsonKeepsItsTypes() {
         assertThat(ofJson("`12345`")).isEqualTo("12345");
         assertThat(ofJson("`true`")).isEqualTo("true");

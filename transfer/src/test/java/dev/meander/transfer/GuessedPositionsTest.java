@@ -169,6 +169,21 @@ class GuessedPositionsTest {
     }
 
     @Test
+    void aRowOfTotalsIsBadButAPlaceOfThatNameIsNot() {
+        assertThat(read("id,lat,lon\na,1.5,2\nb,3,4.25\nTotal,4.5,6.25\n").bad)
+                .singleElement()
+                .asString()
+                .startsWith("4:");
+        assertThat(read("id,lat,lon\na,1,2\nb,3,4\nc,4,6\nTotal,5,6\n").cleanIds())
+                .hasSize(4);
+    }
+
+    @Test
+    void theCellsOfBadRowsTellWhatAColumnIsToo() {
+        assertThat(read("id,lat,lon,size\na,1,2,S\nb,,,M\n").items()).containsExactly("default/a 1.0 2.0 ");
+    }
+
+    @Test
     void otherShortRowsOnlyLackTheirLastCells() {
         assertThat(read("id,docks,lat,lon,note\n7,12,1.5,2.5\n8,3,1.5,2.5,x").cleanIds())
                 .containsExactly("7", "8");
