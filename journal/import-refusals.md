@@ -59,6 +59,9 @@ Every unused cell is now looked at. With `--dry-run` on 1.5 million rows, one ru
 
 | File | 0.4.0, CPU seconds | Now |
 |---|---|---|
-TABLE
+| The five plain columns | 5.0 | 4.4 |
+| CSV with five unused columns | 4.4 | 6.9 |
+| Plain JSON Lines | 5.3 | 5.4 |
+| GeoJSON with a nested object in each feature | 7.2 | 10.5 |
 
 Remarks that the old grammar passed, such as `(e.g. -71.06)` and `(NAD83)`, now need `--assume-wgs84`.
