@@ -7,10 +7,9 @@
 
 **Cause.** `RestoreFence.admit` takes any write to that layer, and only a drop of it ends the fence. But the tools tell an unfinished restore by the item.
 
-**Fix.** This is open: it was found too late, and no change was tried. Left to try: refuse that delete while a restore is open. A recovery that loses the item should have the same effect, which was not run.
-
-The way out is `meander drop meander-restore`, which the refusal names. On real servers it deleted no item, and the next put was saved.
+**Fix.** A home logs no delete in that layer while a restore is open. The check is made before the log, since entries that are already there must apply as they did.
+`status` and reads now [go by the ranges' own state](part-of-a-restore-passes-for-all.md), so they also show a restore whose item a recovery has lost.
 
 **Cost.** None.
 
-**Test.** The expected failure `HomeRestoreTest.itKeepsNoWriteOutOnceItsProgressIsDeleted`.
+**Test.** `RestoreScenarioTest.itsProgressCannotBeDeleted`.

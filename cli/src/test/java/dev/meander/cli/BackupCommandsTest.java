@@ -97,6 +97,7 @@ class BackupCommandsTest {
     @AfterEach
     void emptyTheTarget() {
         started.forEach(Process::destroyForcibly);
+        to.dropLayer(LEDGER);
         to.layers().keySet().forEach(to::dropLayer);
     }
 
@@ -170,6 +171,8 @@ class BackupCommandsTest {
                         .isPresent());
         restore.destroyForcibly().waitFor();
         on(target.dir(), "backup", dir).exits(Exit.CONFLICT, "partly restored");
+        on(target.dir(), "near", "0", "0", "21000000", "--count").exits(Exit.UNAVAILABLE, "restore` is complete");
+        on(target.dir(), "delete", "progress", "--layer", LEDGER).exits(Exit.UNAVAILABLE, "restore` is complete");
         on(source.dir(), "backup", dir).ok();
         on(target.dir(), "restore", dir).exits(Exit.CONFLICT, "another backup");
 

@@ -18,6 +18,7 @@ import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.LastingCount;
 import dev.meander.client.internal.read.LayerCount;
+import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
 import dev.meander.client.internal.write.Layout;
@@ -217,6 +218,11 @@ public final class AsyncClient implements AutoCloseable {
             Checks.layer(layer);
             return call((scope, done) -> new LayerDrop(scope, loops, layer, 0, done::accept).start());
         });
+    }
+
+    /** For {@code meander restore} only: has the cluster refuse all other reads and writes until {@link #endRestore}. */
+    public CompletableFuture<Long> beginRestore(long number) {
+        return call((scope, done) -> new RestoreStart(scope, number, () -> done.accept(number)).start());
     }
 
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */

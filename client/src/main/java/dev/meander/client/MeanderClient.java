@@ -152,6 +152,11 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.dropLayer(layer));
     }
 
+    /** See {@link AsyncClient#beginRestore}. */
+    public void beginRestore(long number) {
+        await(() -> async.beginRestore(number));
+    }
+
     /** See {@link AsyncClient#endRestore}. */
     public void endRestore(long number) {
         await(() -> async.endRestore(number));

@@ -37,6 +37,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.SavedState;
 import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
+import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
@@ -277,6 +278,7 @@ public final class Node {
                 reply.accept(Message.newBuilder()
                         .setUptimeReply(services.clusterTime().read()));
             case DROP, DROP_STEP -> drops.handle(message, reply);
+            case BEGIN_RESTORE -> new RestoreService(services, replicas).handle(message.getBeginRestore(), reply);
             case PEER -> {
                 services.clock().observe(message.getClock());
                 replicas.receive(message.getPeer());

@@ -4,6 +4,7 @@ import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.ClusterStatus;
@@ -46,6 +47,7 @@ final class Problems {
     private final List<Long> sharingZone = new ArrayList<>();
     private final Set<Long> barriers = new TreeSet<>();
     private final List<Problem> problems = new ArrayList<>();
+    private boolean inRestore;
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
     Problems(Policy policy, List<ServerState> states, Detours detours, Map<Long, DiskState> disks) {
@@ -112,6 +114,7 @@ final class Problems {
     /** Returns whether the range is known not to serve. */
     boolean inspect(RangeState state, int damagedCopies, boolean anySealed, long silenceNanos) {
         RangeDescriptor range = state.range();
+        inRestore |= state.load().getInRestore();
         if (Barriers.isInForce(range)) {
             barriers.add(range.getBarrier().getId());
         }
@@ -233,6 +236,12 @@ final class Problems {
     }
 
     private void addRangeProblems(boolean tiled) {
+        if (inRestore) {
+            problems.add(problem(
+                    "The restore of a backup is unfinished, so reads and writes fail.",
+                    "If none is running, run the same `meander restore` again. To give it up, run `meander drop "
+                            + LayerNames.RESTORE + "`, and then drop the layers that it has loaded."));
+        }
         add(withoutMajority, "Ranges without a majority, whose queries and writes fail", bringBack(needed));
         add(
                 withoutWholeCopy,

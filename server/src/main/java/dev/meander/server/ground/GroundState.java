@@ -8,11 +8,13 @@ import dev.meander.geo.Span;
 import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.RangeState;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -71,6 +73,8 @@ public final class GroundState implements RangeState {
 
     private final ErasedDrops erased;
 
+    private final RestoreFence fence;
+
     /** In the entry that is being applied. */
     private int forwardBytes;
 
@@ -91,6 +95,7 @@ public final class GroundState implements RangeState {
         this.floor = meta.getFloor();
         this.floorWhenLost = meta.getFloorWhenLost();
         this.erased = new ErasedDrops(meta);
+        this.fence = new RestoreFence(meta);
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -242,7 +247,7 @@ public final class GroundState implements RangeState {
                 : steps.stream()
                         .filter(step -> !isNewcomer(step) || pageReads.isClaimed(step))
                         .toList();
-        if (blind && reading.isEmpty()) {
+        if ((blind && reading.isEmpty()) || command.hasRestore()) {
             return true;
         }
         if (!command.hasSteps() && !command.hasForget() && !command.hasSplit()) {
@@ -344,10 +349,17 @@ public final class GroundState implements RangeState {
             forget(command.getForget(), changes);
             return null;
         }
+        if (command.hasRestore()) {
+            return fence.take(command.getRestore());
+        }
         if (command.hasDrop()) {
             DropStep step = command.getDrop();
             erased.add(step);
-            return erase(new LayerErasure(step), changes);
+            LayerErasure erasure = new LayerErasure(step);
+            if (step.getDrop().getLayer().equals(LayerNames.RESTORE)) {
+                fence.endUpTo(erasure.highestVersion());
+            }
+            return erase(erasure, changes);
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
@@ -535,7 +547,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return erased.describe(RangeMeta.newBuilder())
+        return erased.describe(fence.describe(RangeMeta.newBuilder()))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(lastNote)
@@ -544,6 +556,11 @@ public final class GroundState implements RangeState {
                 .setFloorWhenLost(floorWhenLost)
                 .setNotesAtStart(notesAtStart)
                 .build();
+    }
+
+    @Override
+    public boolean isInRestore() {
+        return fence.isRaised();
     }
 
     @Override

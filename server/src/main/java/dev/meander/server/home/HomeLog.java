@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.server.range.Leadership;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
@@ -66,7 +67,7 @@ final class HomeLog {
 
     void add(Turn turn) {
         Write write = turn.write();
-        Failure unfit = RestoreFence.whyNotLogged(write, home.services);
+        Failure unfit = RestoreFence.whyNotLogged(turn.name, write, home.state, home.services);
         if (unfit != null) {
             turn.refuseSoon(unfit);
             return;

@@ -12,6 +12,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.HomeRow.Receipt;
 import dev.meander.server.range.RangeState;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -291,6 +292,9 @@ public final class HomeState implements RangeState {
             forgotten = Math.max(forgotten, command.getForget());
             cuts.forget(forgotten);
             return null;
+        }
+        if (command.hasRestore()) {
+            return fence.take(command.getRestore());
         }
         if (command.hasDrop()) {
             take(command.getDrop(), changes);
@@ -614,6 +618,11 @@ public final class HomeState implements RangeState {
                 .setForgotten(forgotten)
                 .addAllPending(pending.all().stream().map(each -> each.change).toList())
                 .build();
+    }
+
+    @Override
+    public boolean isInRestore() {
+        return fence.isRaised();
     }
 
     @Override

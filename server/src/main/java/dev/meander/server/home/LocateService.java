@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerCursor;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -13,6 +14,7 @@ import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Leadership;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LayerTotal;
@@ -116,7 +118,7 @@ public final class LocateService {
 
         void read(Consumer<Key> done) {
             HomeState state = (HomeState) home.state();
-            if (!isLed() || isAnswerable(state, key)) {
+            if (!isLed() || isClosed() || isAnswerable(state, key)) {
                 done.accept(key);
             } else if (name != null) {
                 reads.fetch(home, name, _ -> done.accept(key));
@@ -130,6 +132,9 @@ public final class LocateService {
         /** Memory has the rows that a listing wants from its first key up to this one. */
         Message.Builder answer(Key readUpTo) {
             HomeState state = (HomeState) home.state();
+            if (isLed() && isClosed()) {
+                return Message.newBuilder().setFailure(RestoreFence.NO_READS);
+            }
             if (!isLed() || !isAnswerable(state, readUpTo)) {
                 return Message.newBuilder().setFailure(replicas.notHere(key));
             }
@@ -163,6 +168,14 @@ public final class LocateService {
 
         boolean isLed() {
             return home.span().contains(key) && home.leadership().isPresent() && home.replicated();
+        }
+
+        /** A restore reads its own layer, and ends by counting all items together. */
+        boolean isClosed() {
+            return home.state().isInRestore()
+                    && (name != null
+                            ? !name.layer().equals(LayerNames.RESTORE)
+                            : countsLayers() || !request.getCountItems());
         }
 
         boolean isAnswerable(HomeState state, Key readUpTo) {

@@ -1,6 +1,7 @@
 package dev.meander.server.home;
 
 import dev.meander.protocol.ItemName;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;

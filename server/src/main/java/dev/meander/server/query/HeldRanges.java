@@ -125,6 +125,15 @@ final class HeldRanges implements AutoCloseable {
         return rounds;
     }
 
+    boolean isAnyInRestore() {
+        for (int i = 0; i < held.size(); i++) {
+            if (held.get(i).state().isInRestore()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     List<Replica> held() {
         return held;
     }

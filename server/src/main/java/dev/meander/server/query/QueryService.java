@@ -23,6 +23,7 @@ import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.NoteSelection;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.FetchRequest;
@@ -251,6 +252,9 @@ public final class QueryService {
         }
         if (!oneInstant) {
             return Wire.failed(Failure.Code.MISROUTED, "a lease ended during the search");
+        }
+        if (ranges.isAnyInRestore()) {
+            return Message.newBuilder().setFailure(RestoreFence.NO_READS);
         }
         boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
         // A nearest search's rows may all be outdone by those on the disk, while any other's are final.

@@ -8,6 +8,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.RestoreFence;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.ScanRequest;
@@ -93,6 +94,10 @@ public final class ScanService {
             } else {
                 refuse.run();
             }
+            return;
+        }
+        if (first && replica.state().isInRestore()) {
+            reply.accept(Message.newBuilder().setFailure(RestoreFence.NO_READS));
             return;
         }
         long index = first ? replica.applied() : request.getIndex();

@@ -85,7 +85,7 @@ public interface RangeState {
 
     /** That of the ground range which two neighbours merge into. */
     static RangeMeta merged(RangeMeta left, RangeMeta right) {
-        return RangeMeta.newBuilder()
+        return RestoreFence.merged(left, right)
                 .setItems(left.getItems() + right.getItems())
                 .setBytes(left.getBytes() + right.getBytes())
                 .setMark(Math.max(left.getMark(), right.getMark()))
@@ -98,6 +98,11 @@ public interface RangeState {
     }
 
     RangeMeta meta();
+
+    /** Whether a restore has closed the range: see {@link RestoreFence}. */
+    default boolean isInRestore() {
+        return false;
+    }
 
     long items();
 

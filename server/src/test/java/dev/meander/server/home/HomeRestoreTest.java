@@ -8,7 +8,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.server.home.HomeState.Decision;
 import dev.meander.storage.Changes;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Command;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
@@ -71,25 +70,6 @@ class HomeRestoreTest {
         backdate(RESTORE + 1);
         assertThat(log(put("bikes", "2")).result().hasFailure()).isFalse();
         assertThat(code(put("bikes", "3").setRestore(RESTORE))).isEqualTo(Code.CONFLICT);
-    }
-
-    /** That item is the only sign of a restore. Either its delete is refused, or that ends the restore. */
-    @Test
-    void itKeepsNoWriteOutOnceItsProgressIsDeleted() {
-        log(put(LayerNames.RESTORE, "progress"));
-        log(put("bikes", "1").setRestore(RESTORE));
-        Decision delete = log(put(LayerNames.RESTORE, "progress").setDelete(true));
-
-        boolean deleted = !delete.result().hasFailure();
-        boolean closed = code(put("bikes", "2")) == Code.UNAVAILABLE;
-        KnownIssue.shows(
-                "no sign of a restore",
-                () -> assertThat(deleted && closed)
-                        .as("closed with no sign of a restore")
-                        .isFalse());
-
-        end();
-        assertThat(log(put("bikes", "2")).result().hasFailure()).isFalse();
     }
 
     private void backdate(long dropStamp) {

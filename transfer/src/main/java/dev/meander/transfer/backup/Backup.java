@@ -82,14 +82,15 @@ public final class Backup {
         try (MeanderClient client = connect.get()) {
             List<String> servers = Manifest.serversOf(client);
             Retry retry = new Retry(servers.size());
-            Map<String, Long> layers = retry.call(client::layers);
-            if (layers.containsKey(Ledger.LAYER)) {
+            if (retry.call(() -> Ledger.exists(client))) {
                 throw new MeanderException(
                         ErrorCode.CONFLICT,
                         "the cluster is only partly restored, as its layer " + Ledger.LAYER
                                 + " shows. Finish the restore, or drop that layer to back up what is there");
             }
-            long items = layers.values().stream().mapToLong(Long::longValue).sum();
+            long items = retry.call(client::layers).values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
             begun(servers);
             OwnerOnly.restrict(
                     Durable.createDirectories(dir), file -> Share.owning(file).isPresent());

@@ -37,11 +37,17 @@ final class Ledger {
         this.backup = backup;
     }
 
+    /** Whether the cluster has one, of any backup. */
+    static boolean exists(MeanderClient client) {
+        return client.get(LAYER, ID).isPresent();
+    }
+
     /** Begins the restore, or joins it. */
     Progress open() {
         while (true) {
-            // In this order, another machine's items are never seen without its ledger.
-            long items = items();
+            // In this order, another machine's items are never seen without its ledger. During a restore none are
+            // counted.
+            long items = exists(client) ? 0 : items();
             Optional<Item> found = client.get(LAYER, ID);
             if (found.isEmpty() && items > 0) {
                 throw notEmpty(items);
@@ -84,8 +90,8 @@ final class Ledger {
         current(number);
         if (items < lasting) {
             throw conflict("every part was restored, but the cluster has " + items + " items that never expire, and"
-                    + " the backup " + lasting + ". Some were deleted meanwhile. Drop every layer and restore again,"
-                    + " or drop only " + LAYER + " to keep what is there");
+                    + " the backup " + lasting + ". Some were deleted meanwhile. Drop the layer " + LAYER
+                    + " to keep what is there. To restore again, drop the other layers after that");
         }
     }
 
@@ -113,8 +119,8 @@ final class Ledger {
 
     private Item own(Item ledger) {
         if (!backup.equals(ledger.fields().get(BACKUP_FIELD))) {
-            throw conflict(
-                    "the cluster holds an unfinished restore of another backup. Finish that, or drop every layer");
+            throw conflict("the cluster holds an unfinished restore of another backup. Finish that, or drop the layer "
+                    + LAYER + " and then all others");
         }
         return ledger;
     }

@@ -18,7 +18,7 @@ import dev.meander.wire.Message;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One question to the leader of a home. */
+/** One question to the leader of a key's range, which is most often a home. */
 public final class Locate extends Operation {
     private static final long WATCH_NANOS = 100_000_000;
 
@@ -110,7 +110,7 @@ public final class Locate extends Operation {
             return;
         }
         switch (failure.getCode()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED, CONFLICT -> fail(Errors.of(failure));
+            case INVALID, TOO_LARGE, UNAUTHORIZED, OVERLOADED, CONFLICT, READ_FAILED -> fail(Errors.of(failure));
             default -> {
                 // That a follower does not lead says less than any other refusal.
                 if (!Peers.isLost(reply) && (lastRefusal.isEmpty() || failure.getCode() != Failure.Code.MISROUTED)) {
