@@ -307,7 +307,7 @@ class DropScenarioTest extends DropScenarios {
         assertThat(stage.client.readNow(Question.search(stage.town.whole())).hits())
                 .map(hit -> Name.of(hit.item()))
                 .containsExactly(bike(distant));
-        SimClient patient = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(600)));
+        SimClient patient = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(10)));
         CompletableFuture<Long> second = begin(patient, client -> client.dropLayer("bikes"));
         passRetention(stage);
         passRetention(stage);

@@ -65,7 +65,7 @@ class Version2DropScenarioTest extends DropScenarios {
     @Test
     void aDropThatWasOnlyNamedBeforeTheUpgradeClosesItsLayer() {
         Stage stage = withDistantHome(1);
-        SimClient patient = stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(600)));
+        SimClient patient = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(10)));
         stage.cluster.network.setCensor(
                 message -> message.getDrop().getStamp() != 0 ? Message.getDefaultInstance() : message);
         CompletableFuture<Long> drop = begin(patient, client -> client.dropLayer("bikes"));
