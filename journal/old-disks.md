@@ -16,7 +16,7 @@ keep working.
 
 ## Who may vouch
 
-The argument is in the comment of the package `server.rollback`. The options:
+The argument is in the comment of the package `server.rollback`. What peers know left too many servers waiting, so [the cluster is now asked too](dead-peers.md). The options:
 
 | Option | |
 |---|---|

@@ -39,6 +39,8 @@ Three more faults in the same code were suspected from reading or met on the way
 
 ## Cost
 
+Above four servers, [pair reports](../dead-peers.md) have since ended most of these waits.
+
 Of two servers that share a range and stop within about 2 s of each other, the first to return waits for the other or for `meander vouch`, with all its replicas.
 So does one whose peer died in the 2 s before it restarted. A kill of all that is spread over more than 2 s can end likewise. A beat is 3 bytes longer, and about 15 more for each silent voter.
 
@@ -58,4 +60,4 @@ At cluster version 1 the old rule holds, since 0.3.0 names no partings and a rol
 
 `OldDiskScenarioTest` (`aPeerThatWasAwayCannotVouch`, `aPeerWhoseLinksBreakOneAfterTheOtherCannotVouch`, `aPeerThatWasCutOffDoesNotSettleADecayedEndOfTheLog`,
 `oneOfTwoThatStoppedTogetherWaitsForTheOtherOrForTheOperator`) and `RollbackDetectorTest`. The seeds and `meander check` now copy a disk at the very moment of a cut too.
-What is left has two expected failures in `WitnessLimitsScenarioTest`, and the cost one in `PartingScenarioTest`.
+What is left has two expected failures in `OldDiskLimitsScenarioTest`, and the cost one in `PartingScenarioTest`.

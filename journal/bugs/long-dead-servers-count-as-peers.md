@@ -15,10 +15,11 @@ A disk needs over half of its peers to speak for it. Every server that has not b
 
 ## Fix
 
-This is open, and no change was made. The plain one is to leave out a silent server that holds no replica. But it is the waiting disk's own map that would say so, and that disk may be an old copy: the server may have come back since,
+At first no change was made. The plain one is to leave out a silent server that holds no replica. But it is the waiting disk's own map that would say so, and that disk may be an old copy: the server may have come back since,
 and gone on with the other absent one. Three old copies would then serve without those writes, where now it takes four. A drain is the operator's word that the server will not return, and silence is not.
 
-Left to try: a way for the operator to give that word while the control range is down. `meander vouch` does not.
+It was [made later](../dead-peers.md) all the same. The map that says so is the one that the running servers have put together, and the dead one can have come back only while they were without power,
+which the stated limit covers. `meander vouch` now takes any waiting disk too.
 
 ## Cost
 
@@ -26,4 +27,4 @@ None.
 
 ## Test
 
-The expected failure `PartingScenarioTest.aServerThatDiedLongAgoAndHoldsNothingIsNotMissedAfterALossOfPower`.
+`PartingScenarioTest.aServerThatDiedLongAgoAndHoldsNothingIsNotMissedAfterALossOfPower`.
