@@ -354,6 +354,31 @@ class BarrierScenarioTest {
         moveAll();
     }
 
+    /** By then the earlier disks have been set aside, and the later ones no longer wait. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveryThatIsRunAgainJudgesTheDisksAlike(boolean withinOne) {
+        arrange();
+        long id = withinOne ? script.begin(LONG_ENOUGH) : 0;
+        Set<Item> before = everything();
+        snapshot(early);
+        stage.world.runFor(20 * SECONDS);
+        snapshot(late);
+        restore();
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.cluster.await("the fence", 60, () -> run.hasSaid("Fencing"));
+        stage.world.runFor(100 * MILLIS);
+        run.interrupt();
+        stage.world.runFor(30 * SECONDS);
+
+        if (withinOne) {
+            assertThat(carefulOperator().recover().restored().barrier()).isEqualTo(id);
+            assertThat(everything()).isEqualTo(before);
+        } else {
+            assertOnlySalvaged("made without `meander snapshot begin`");
+        }
+    }
+
     @Test
     void snapshotsWithoutOneAreRefusedExceptAsASalvage() {
         arrange();

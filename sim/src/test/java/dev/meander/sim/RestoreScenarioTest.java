@@ -15,6 +15,7 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
@@ -129,6 +130,26 @@ class RestoreScenarioTest {
 
         await(client.beginRestore(claim()));
         assertClosed();
+    }
+
+    @Test
+    void groundThatIsRecoveredFromACopyOfBeforeItsEndIsOpen() {
+        List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(IN_SYDNEY));
+        holders.getFirst().stop(true);
+        stage.world.runFor(5 * SECONDS);
+        await(client.endRestore(number));
+        stage.world.runFor(5 * SECONDS);
+        lose(holders.subList(1, 3));
+        holders.getFirst().start();
+
+        new Operator(stage.cluster).recover();
+        assertThat(stage.client.readNow(near(SYDNEY)).error()).isNull();
+    }
+
+    private void lose(List<Machine> machines) {
+        machines.forEach(machine -> machine.stop(true));
+        machines.forEach(Machine::wipe);
+        machines.forEach(Machine::start);
     }
 
     private long claim() {

@@ -27,6 +27,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RestoreStep;
 import dev.meander.wire.Server;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
@@ -202,7 +203,13 @@ final class LeaderRequests {
         }
 
         void mend() {
-            if (replica.kind() != RangeKind.HOME) {
+            if (replica.kind() == RangeKind.GROUND) {
+                // What the ground is told of restores stays true, so it may come from a run that has been overtaken.
+                RestoreStep.Builder known = RestoreStep.newBuilder()
+                        .setBegun(request.getMend().getRestoreOpen())
+                        .setEnded(request.getMend().getRestoreEnded());
+                propose(Command.newBuilder().setRestore(known), _ -> {});
+            } else if (replica.kind() != RangeKind.HOME) {
                 reply.accept(Message.newBuilder().setFailure(wrongKind()));
             } else if (isHeld()) {
                 HomeMend.Builder mend = request.getMend().toBuilder().clearRows();

@@ -23,7 +23,7 @@ final class DroppedLayers {
 
     private boolean underWay;
 
-    /** The revived homes must be held. Also tells them of the restores that they have missed. */
+    /** The revived homes must be held. Also tells them and the ground of the restores that they have missed. */
     CompletableFuture<Void> ask(Session session) {
         RangeMetas ranges = new RangeMetas();
         return ranges.ask(session, Span.HOMES)
@@ -61,10 +61,14 @@ final class DroppedLayers {
         }
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
                 .setMend(HomeMend.newBuilder().setRestoreOpen(open).setRestoreEnded(ended));
+        List<Span> told = new ArrayList<>(Mending.within(session.revived(), Span.HOMES));
+        // No ground is closed at cluster version 2, and its servers would refuse this.
+        if (ranges.in(Span.GROUND).stream().anyMatch(ground -> ground.getMeta().getRestoreOpen() != 0)) {
+            told.add(Span.GROUND);
+        }
         return open == 0 && ended == 0
                 ? completedFuture(null)
-                : session.each(
-                        Mending.within(session.revived(), Span.HOMES), homes -> session.toEachLeader(homes, request));
+                : session.each(told, span -> session.toEachLeader(span, request));
     }
 
     /** What the cuts say of the page's items. One that was put again must not be set back to before its cut. */
