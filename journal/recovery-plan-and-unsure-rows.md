@@ -38,7 +38,8 @@ Each page of rows is synced before any range is founded. The servers keep the fi
 - **A look could say "nothing to recover" where a run would found ranges.** After a fence that had reached one server, the look's plan had lost keys but no copies, and so looked empty. It had not mattered while a run needed no plan.
 - **Plans change for up to 42 s after a large failure.** Ranges with all three replicas lead that long without a quorum of the cluster. A plan from that time is refused, with nothing changed. The simulator's operator
   and `meander check` read a new one, up to three times, as a person would.
-- **Remnants of replicas that have moved cannot be traced.** They are erased by a timer, and one run in 24 under load stopped when one went between its survey and its read.
+- **A lagging copy can go between the survey and its read.** A server erases a replica that its range has left, even a sealed one, and a remnant by a timer. One run in 24 under load stopped for that. We first left out
+  such remnants, and a seed then met a replica. Keeping sealed replicas would leave them for good after an abandoned run. So the server now says that it has erased the copy, and the run goes on without it.
 
 ## What it does not cover
 

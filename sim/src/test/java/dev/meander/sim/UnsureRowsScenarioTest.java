@@ -21,6 +21,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +132,33 @@ class UnsureRowsScenarioTest {
         operator.recover();
 
         assertThat(saved(operator)).containsExactly("b0");
+    }
+
+    /** A server erases a replica that its range has left, also during a recovery. This asks for one that it does not have. */
+    @Test
+    void aLaggingCopyThatIsErasedMeanwhileDoesNotStopTheRun() {
+        loseReplicas(best, Span.of(Key.CONTROL));
+        startAll();
+        long node = lagging.host().self().getId();
+        AtomicInteger asked = new AtomicInteger();
+        stage.cluster.network.setCensor(message -> {
+            if (message.getRecovery().getBorrow().getSource().getNode() != node) {
+                return message;
+            }
+            asked.incrementAndGet();
+            Message.Builder other = message.toBuilder();
+            other.getRecoveryBuilder()
+                    .getBorrowBuilder()
+                    .getSourceBuilder()
+                    .getRangeBuilder()
+                    .setId(1);
+            return other.build();
+        });
+
+        operator.recover();
+
+        assertThat(asked).hasPositiveValue();
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b2", "b3");
     }
 
     /** Only the lagging copy of it is left, which is empty. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryService {
     /** How long a survey waits for the followers of the ranges that are led here. */
     public static final long CONFIRM_NANOS = 1_000_000_000L;
+
+    /** The cause of a failure to list a copy that this server has erased by itself, as it does one that its range has left. */
+    public static final String COPY_ERASED = "copy_erased";
 
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryService.class);
 
@@ -248,12 +252,27 @@ public final class RecoveryService {
     private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
         RecoveryRequest.Borrow borrow = request.getBorrow();
         Span span = new Span(Wire.key(request.getKey()), Wire.key(borrow.getEnd()));
+        if (isErased(borrow.getSource())) {
+            reply.accept(Message.newBuilder()
+                    .setFailure(Wire.failure(
+                            Failure.Code.CONFLICT,
+                            COPY_ERASED,
+                            "its copy of range " + borrow.getSource().getRange().getId() + " has been erased")));
+            return;
+        }
         Set<Long> versions = Set.copyOf(borrow.getVersionsList());
         rebuild(
                 borrow.getSource(),
                 span,
                 reply,
                 built -> SetAsideSearch.pageOf(built, span, versions, page -> answer(page, reply)));
+    }
+
+    private boolean isErased(Copy copy) {
+        return copy.getFolder().isEmpty()
+                ? replicas.get(copy.getRange().getId()) == null
+                : Ids.nodeOf(copy.getReplica()) == services.node()
+                        && !replicas.remnants().has(copy.getFolder());
     }
 
     private void deny(RecoveryRequest.Deny deny, Consumer<Message.Builder> reply) {

@@ -13,8 +13,10 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.Remnants;
 import dev.meander.server.recovery.Loans;
+import dev.meander.server.recovery.RecoveryService;
 import dev.meander.wire.Change;
 import dev.meander.wire.Copy;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.RecoveryRequest.Lend;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -164,18 +167,14 @@ final class Lending {
                                 source.lender(), source.span(), items -> addSpares(items.iterator(), source, seen))));
     }
 
-    /**
-     * Nothing replaces a set-aside folder, and the comparison searches it for the items that it misses. What a replica has
-     * left behind when it moved may be erased at any moment. So those count only beside a bad block, which can hide a loss.
-     */
+    /** Nothing replaces a set-aside folder, and the comparison searches it for the items that it misses. A bad block can hide those. */
     private boolean mayHaveSpares(Spares.Source source) {
         Copy copy = source.lender();
         Copy best = source.best();
         boolean sameLog = copy.getRange().getId() == best.getRange().getId()
                 && copy.getLastTerm() == best.getLastTerm()
                 && copy.getLastIndex() == best.getLastIndex();
-        boolean replaced = copy.getFolder().isEmpty()
-                || (Remnants.isName(copy.getFolder()) && !Remnants.hasMoved(copy.getFolder()));
+        boolean replaced = copy.getFolder().isEmpty() || Remnants.isName(copy.getFolder());
         return !sameLog && (replaced || !harms.badBlocks().isEmpty());
     }
 
@@ -275,8 +274,12 @@ final class Lending {
         }
         RecoveryRequest.Builder borrow = RecoveryRequest.newBuilder().setKey(Wire.of(span.start()));
         borrow.getBorrowBuilder().setSource(source).setEnd(Wire.of(span.end())).addAllVersions(versions);
-        return session.ask(source.getNode(), borrow).thenCompose(page -> {
-            Key next = Wire.key(page.getNext());
+        // Nothing is left to save of a lagging copy that its server has erased since the survey.
+        Predicate<Failure> harmless = failure -> failure.getCause().equals(RecoveryService.COPY_ERASED)
+                && plan.revivals().stream()
+                        .noneMatch(revival -> revival.copies().indexOf(source) == 0);
+        return session.ask(source.getNode(), borrow, harmless).thenCompose(page -> {
+            Key next = page.hasNext() ? Wire.key(page.getNext()) : span.end();
             return take.apply(page.getFoundList())
                     .thenCompose(_ -> eachPage(source, new Span(next, span.end()), versions, take));
         });

@@ -214,13 +214,18 @@ final class Session {
 
     /** A request that only this server can serve. One that was lost on the way is sent once more. */
     CompletableFuture<RecoveryReply> ask(long node, RecoveryRequest.Builder request) {
+        return ask(node, request, _ -> false);
+    }
+
+    /** Gives an empty reply for a failure that is harmless. */
+    CompletableFuture<RecoveryReply> ask(long node, RecoveryRequest.Builder request, Predicate<Failure> harmless) {
         long timeoutNanos = request.hasSearch() ? DISK_NANOS : CALL_NANOS;
         return call(node, message(request), timeoutNanos)
                 .thenCompose(reply -> reply.getCall() != 0
                         ? completedFuture(reply)
                         : sleep(SECOND).thenCompose(_ -> call(node, message(request), timeoutNanos)))
                 .thenApply(reply -> {
-                    if (reply.hasFailure()) {
+                    if (reply.hasFailure() && !harmless.test(reply.getFailure())) {
                         throw failed(node, reply.getFailure());
                     }
                     return reply.getRecoveryReply();
