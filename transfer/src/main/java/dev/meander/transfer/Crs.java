@@ -12,8 +12,8 @@ final class Crs {
             "(?i)^\\W*$|^(?!.*(?:utm|mercator)).*(?:(?:wgs|crs|geodetic system)[\\W_]?(?:19)?84|\\b4326\\b|\\b4979\\b)");
 
     private static final String SYSTEMS = "(?:epsg\\W++(?:0/)?+(?!4326|4979)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
-            + "|(?:ed|osgb|etrs|sad|agd|gda)[ _-]?(?:19)?(?:50|36|89|69|66|94|2020)|gcj[ _-]?02|bd[ _-]?09(?:ll)?|radians)";
-    private static final Pattern SYSTEM = Pattern.compile("(?i)(?:(?:urn|https?):\\S*)?" + SYSTEMS);
+            + "|(?:ed|osgb|etrs|sad|agd|gda)[ _-]?(?:19)?(?:50|36|89|69|66|94|2020)|gcj[ _-]?02|bd[ _-]?09(?:ll)?|dhdn|radians)";
+    private static final Pattern SYSTEM = Pattern.compile("(?i)(?:(?:urn|https?):\\S*)?" + SYSTEMS + "(?:[ /].*)?");
     private static final Pattern MENTION = Pattern.compile("(?i)(?<![a-z])(?:" + SYSTEMS
             + "|degrees (?:west|south)|(?:west|south) positive|positive (?:west|south))(?![a-z\\d])");
 

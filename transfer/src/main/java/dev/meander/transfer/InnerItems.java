@@ -1,10 +1,14 @@
 package dev.meander.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.Optional;
 
 /** Looks inside one item for others, as a city may hold its places. The file does not say which of them are meant. */
 record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon) {
+    /** A key with one is more likely an id than the name of a part. */
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+
     /**
      * The path of the first list of positions in the value, or of an object with an id and a position.
      *
@@ -14,10 +18,9 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
         if (value.isScalar() || overrides.skips(path) || Likeness.BOUNDS.contains(Columns.plain(value.name))) {
             return Optional.empty();
         }
-        List<JsonRecord> placed = value.children().stream()
+        List<JsonValue> placed = value.children().stream()
                 .filter(child -> !child.isScalar() && !Likeness.BOUNDS.contains(Columns.plain(child.name)))
-                .map(JsonRecord::new)
-                .filter(child -> likeness.mayHavePositionNear(child, lat, lon))
+                .filter(child -> likeness.mayHavePositionNear(new JsonRecord(child), lat, lon))
                 .limit(2)
                 .toList();
         boolean found;
@@ -26,11 +29,12 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
             if (value.name.equals("coordinates") && value.children().stream().noneMatch(JsonValue::isObject)) {
                 return Optional.empty();
             }
-            found = placed.size() > 1 || (!partlyRead && placed.stream().anyMatch(likeness::mayHaveId));
+            found = placed.size() > 1 || (!partlyRead && placed.stream().anyMatch(this::mayHaveId));
         } else {
             JsonRecord record = new JsonRecord(value);
             found = !partlyRead
                     && (placed.size() > 1
+                            || placed.stream().anyMatch(member -> DIGIT.matchesAnyOf(member.name))
                             || (likeness.mayHaveId(record) && likeness.mayHavePositionNear(record, lat, lon)));
         }
         return found
@@ -38,5 +42,10 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
                 : value.children().stream()
                         .flatMap(child -> find(child, Overrides.join(path, child.name), partlyRead).stream())
                         .findFirst();
+    }
+
+    /** Anything beside its coordinates could be one. */
+    private boolean mayHaveId(JsonValue element) {
+        return element.children().size() > 2 || likeness.mayHaveId(new JsonRecord(element));
     }
 }

@@ -18,6 +18,9 @@ record Position(String lat, String lon) {
 
     private static final Pattern ANY_WKT = Pattern.compile("(?i)(?:SRID=\\d++;)?(?:MULTI)?POINT[ ZM]*+\\(");
 
+    /** As in 48.1N 11.6E, also with minutes and seconds. */
+    private static final Pattern LETTERED = Pattern.compile("\\d[^A-Za-z]{0,30}+[NS]\\W{1,3}+\\d[^A-Za-z]{0,30}+[EWO]");
+
     /** Well-known binary in hexadecimal, as PostGIS prints it: a byte order, a type, perhaps an SRID, and numbers. */
     private static final Pattern WKB = Pattern.compile("0[01](?:\\p{XDigit}{8}){5,10}");
 
@@ -71,6 +74,7 @@ record Position(String lat, String lon) {
         List<String> pair = pair(text.strip());
         return pair.isEmpty()
                 ? ANY_WKT.matcher(text).lookingAt()
+                        || LETTERED.matcher(text).matches()
                         || (WKB.matcher(text).matches() && text.matches("(?:0101|0000000001).*"))
                 : pair.stream().noneMatch(number -> Double.isNaN(Coordinate.fraction(number)));
     }

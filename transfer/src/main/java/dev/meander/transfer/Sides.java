@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import java.util.HashMap;
@@ -24,22 +25,24 @@ final class Sides {
 
     /** O is east in German and Dutch, and west in Spanish and French. */
     private static final Map<String, Integer> WORDS = Stream.of(
-                    Map.entry(NORTH, "n north northern nord norte noord 北"),
-                    Map.entry(SOUTH, "s south southern sud süd sur sul zuid 南"),
-                    Map.entry(EAST, "e east eastern est este leste ost oost 东 東"),
-                    Map.entry(WEST, "w west western ouest oeste ovest 西"),
+                    Map.entry(NORTH, "n north northern nord nördlich norte noord 北"),
+                    Map.entry(SOUTH, "s south southern sud süd südlich sur sul zuid 南"),
+                    Map.entry(EAST, "e east eastern est este leste ost östlich oost 东 東"),
+                    Map.entry(WEST, "w west western westlich ouest oeste ovest 西"),
                     Map.entry(EAST | WEST, "o"),
-                    Map.entry(NORTH | EAST, "ne n/e"),
-                    Map.entry(NORTH | WEST, "nw n/w"),
-                    Map.entry(SOUTH | EAST, "se s/e"),
-                    Map.entry(SOUTH | WEST, "sw s/w"))
+                    Map.entry(NORTH | EAST, "ne"),
+                    Map.entry(NORTH | WEST, "nw"),
+                    Map.entry(SOUTH | EAST, "se"),
+                    Map.entry(SOUTH | WEST, "sw"))
             .flatMap(
                     side -> Splitter.on(' ').splitToStream(side.getValue()).map(word -> Map.entry(word, side.getKey())))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
 
+    private static final Splitter WORDS_OF_A_CELL =
+            Splitter.on(CharMatcher.anyOf(" °./-")).omitEmptyStrings();
     private static final Pattern UNKNOWN = Pattern.compile("[^\\p{L}\\d]*|(?i)n/?a");
     private static final Pattern OF_SIDES = Pattern.compile("(?i)hem|uadr|side");
-    private static final int MAX_WORD_CHARS = 12;
+    private static final int MAX_CELL_CHARS = 12;
     private static final int MAX_COLUMNS = 10_000;
 
     /** A column's cells so far. */
@@ -60,16 +63,24 @@ final class Sides {
     private final Map<String, Long> doubts = new LinkedHashMap<>();
 
     private static int of(String cell) {
-        return cell.length() > MAX_WORD_CHARS
-                ? 0
-                : WORDS.getOrDefault(
-                        cell.replace('°', ' ').replace('.', ' ').strip().toLowerCase(Locale.ROOT), 0);
+        int sides = 0;
+        for (String word : WORDS_OF_A_CELL.split(cell.length() > MAX_CELL_CHARS ? "" : cell.toLowerCase(Locale.ROOT))) {
+            Integer side = WORDS.get(word);
+            if (side == null) {
+                return 0;
+            }
+            sides |= side;
+        }
+        return sides;
     }
 
     /** The degrees with the sign that a cell of {@code --side-column} gives them, if it speaks of this coordinate. */
     static double apply(Field field, double degrees, String cell) {
         int sides = of(cell);
-        if (!cell.isBlank() && (sides == 0 || sides == (EAST | WEST))) {
+        if (!cell.isBlank()
+                && (sides == 0
+                        || (sides & (EAST | WEST)) == (EAST | WEST)
+                        || (sides & (NORTH | SOUTH)) == (NORTH | SOUTH))) {
             throw new IllegalArgumentException("the side " + Columns.quote(cell) + " is none of N, S, E and W");
         } else if (degrees < 0 && (sides & (field == Field.LAT ? NORTH : EAST)) != 0) {
             throw new IllegalArgumentException("the side " + Columns.quote(cell) + " is beside a negative number");

@@ -37,6 +37,7 @@ class GuessedPositionsTest {
                 "id,lat,lon,geodeticDatum\na,1,2,Pulkovo\n",
                 "id,lat,lon,Datum\na,1,2,Potsdam\n",
                 "id,lat,lon,sistema\na,1,2,ED50\n",
+                "id,lat,lon,source\na,1,2,NAD27 CONUS\n",
                 "id,lat,lon,SRID\na,1,2,4230\n",
                 "id,lat,lon,unit\na,1,2,radians\n",
                 "{`id`:`a`,`lat`:1,`lon`:2,`crs`:`EPSG:4230`}",
@@ -94,6 +95,7 @@ class GuessedPositionsTest {
                 "id,lat,N/S,lon,E/W\na,1,N,2,E\nb,3,S,4,W\n",
                 "id,lat,p,lon,q\na,1,Norte,2,Este\nb,3,Sur,4,Oeste\n",
                 "id,lat,,lon,\na,1,,2,\nb,3,s,4,w\n",
+                "id,lat,lon,h\na,1,2,North East\nb,3,4,South West\n",
                 "id,lat,lon,hemispheres\na,1,2,NE\nb,3,4,SW\n",
                 "{`id`:`a`,`lat`:1,`lon`:2,`gps`:{`p`:`north`,`q`:`east`}}\n{`id`:`b`,`lat`:3,`lon`:4,`gps`:{`p`:`south`,`q`:`west`}}"
             })

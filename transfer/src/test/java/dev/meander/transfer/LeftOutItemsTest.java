@@ -42,6 +42,7 @@ class LeftOutItemsTest {
                 "[{`name`:`b`,`where`:[9.19,45.46]}]",
                 "[{`lat`:45.46,`lon`:9.19}]",
                 "[[`b`,45.46,9.19]]",
+                "[{`name`:`b`,`where`:`45°28'N 9°11'E`}]",
                 "{`b`:{`lat`:45,`lon`:9}}",
                 "{`b`:{`lat`:45,`lon`:9},`c`:{`lat`:46,`lon`:9}}",
                 "{`b`:{`center`:{`lat`:45,`lon`:9}},`c`:{`center`:{`lat`:46,`lon`:9}}}",
@@ -99,6 +100,8 @@ class LeftOutItemsTest {
     @ValueSource(
             strings = {
                 "[{`id`:`b`,`lat`:1,`lon`:2}]",
+                "[{`name`:`b`,`lat`:1,`lon`:2}]",
+                "{`b1`:{`lat`:1,`lon`:2}}",
                 "[{`codice`:`b`,`nord`:45.46,`est`:9.19},{`codice`:`c`,`nord`:45.47,`est`:9.18}]",
                 "[[`b`,45.46,9.19],[`c`,45.47,9.18]]",
                 "{`id`:`b`,`lat`:1,`lon`:2}",
