@@ -76,7 +76,10 @@ public final class Nemesis {
             case KILL -> stop(victim, false);
             case CLEAN_STOP -> cleanStop(victim);
             case POWER_LOSS -> stop(victim, true);
-            case BLACKOUT -> cluster.running().forEach(machine -> stop(machine, true));
+            case BLACKOUT -> {
+                cluster.running().forEach(machine -> stop(machine, true));
+                leap(world.chance(0.5) ? cluster.computers() : List.of());
+            }
             case SITE_OUTAGE -> siteOutage();
             case PAUSE -> pause(anyProcess(victim));
             case SUSPEND ->
@@ -92,9 +95,7 @@ public final class Nemesis {
             case LAG -> lag(world.pick(cluster.computers()), world.between(2 * MILLIS, 500 * MILLIS));
             case RESETS -> network.resetLinks(world.random().nextDouble());
             case BAD_WEATHER -> storm();
-            case CLOCK_JUMP ->
-                world.pick(cluster.computers())
-                        .jumpWallClock(world.between(SECONDS, 100 * HOUR) * (world.chance(0.5) ? 1 : -1));
+            case CLOCK_JUMP -> leap(world.chance(0.3) ? cluster.computers() : List.of(world.pick(cluster.computers())));
             case SLOW_DISK -> (world.chance(0.3) ? cluster.running() : List.of(victim)).forEach(this::slowDisk);
             case FULL_DISK -> fillDisk(victim, world.chance(0.5) ? 1 : 0);
             case FAILED_SYNC -> failSync(victim);
@@ -196,6 +197,12 @@ public final class Nemesis {
     private void stumble(SimLoop loop) {
         loop.stumble(world.between(MILLIS, longestNanos));
         repairs.add(() -> loop.stumble(0));
+    }
+
+    /** All by the same amount, as under one bad time server. */
+    private void leap(List<Computer> computers) {
+        long nanos = world.between(SECONDS, 100 * HOUR) * (world.chance(0.5) ? 1 : -1);
+        computers.forEach(computer -> computer.jumpWallClock(nanos));
     }
 
     private void ambush() {

@@ -7,7 +7,6 @@ import dev.meander.client.Item;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
@@ -107,10 +106,9 @@ public final class Export {
     private void give(ByteString rows, Baseline baseline, GivenNames given) {
         List<Item> items = new ArrayList<>();
         RowPage.forEach(rows, (name, row) -> {
-            Key home = name.homeKey();
-            if (Rows.version(row, 0) <= baseline.versionAt(home) && isWanted(name)) {
+            if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
                 given.add(name);
-                items.add(item(name, row, baseline.millisAt(home)));
+                items.add(item(name, row, baseline.millisAt(name.homeKey())));
             }
         });
         if (!items.isEmpty()) {
