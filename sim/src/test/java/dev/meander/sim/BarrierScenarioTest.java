@@ -252,7 +252,9 @@ class BarrierScenarioTest {
         assertThatThrownBy(() -> script.end(id)).hasMessageContaining("no leader within reach");
 
         stage.put(bike(0), LYON);
-        assertPaused(Edit.put(bike(1), SYDNEY));
+        assertPaused(Edit.put(bike(0), SYDNEY));
+        // The same home still takes others.
+        stage.put(bike(0), PARIS);
     }
 
     /** Paris could otherwise move from disks that are yet to be copied to those that have been. */

@@ -14,6 +14,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.sim.world.SimNetwork;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.ArrayList;
@@ -96,6 +97,8 @@ public final class SnapshotDrill {
         world.count("snapshots.restored");
         List<Machine> machines = cluster.running();
         machines.forEach(machine -> machine.stop(true));
+        // No message of a real connection outlives both its ends.
+        world.runFor(SimNetwork.LATEST_NANOS);
         for (Machine machine : machines) {
             machine.wipe();
             if (copies.containsKey(machine)) {

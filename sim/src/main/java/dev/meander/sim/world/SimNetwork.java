@@ -19,6 +19,9 @@ import java.util.function.UnaryOperator;
 
 /** The wires between computers, and what is wrong with them at the moment. */
 public final class SimNetwork {
+    /** How late bad weather can make a message. */
+    public static final long LATEST_NANOS = 20 * SECONDS;
+
     private static final long CONNECT_TIMEOUT = 2 * SECONDS;
 
     /** Sees every message as it is sent. */
@@ -167,7 +170,7 @@ public final class SimNetwork {
 
     /** Hands a message to whichever process then listens on the computer, on a connection of its own. */
     void deliverLate(Computer from, Computer to, Message message) {
-        world.after(world.between(MILLIS, 20 * SECONDS), () -> {
+        world.after(world.between(MILLIS, LATEST_NANOS), () -> {
             Listener listener = listeners.get(to);
             if (listener != null && passes(from, to)) {
                 world.count("net.late-message");
