@@ -1,6 +1,5 @@
 package dev.meander.check.fault;
 
-import com.google.common.collect.Iterables;
 import dev.meander.check.load.Tasks;
 import dev.meander.launch.LaunchException;
 import dev.meander.launch.LocalCluster;
@@ -55,7 +54,8 @@ final class Commands {
     /** The last line that the command has written to its log. */
     static String lastWords(LocalCluster cluster, String command) {
         try {
-            return Iterables.getLast(Files.readAllLines(cluster.log(command)), "");
+            List<String> lines = Files.readAllLines(cluster.log(command));
+            return lines.isEmpty() ? "" : lines.getLast();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
