@@ -383,6 +383,21 @@ class DropScenarioTest extends DropScenarios {
         assertRefillStays(stage);
     }
 
+    /** Nobody is left to run the drop, so the recovery must erase what the other homes are about to clear. */
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSE", "CUT", "ERASE", "CLEAR"})
+    void aDropThatItsOwnHomeHasNeverHeardOfIsWholeOrNothing(Kind step) {
+        Stage stage = withGroundApart();
+        List<DiskImage> before = images(stage);
+        lose(stage, step);
+        assertThat(call(stage, client -> client.dropLayer("bikes"))).isCompletedExceptionally();
+
+        recoverFrom(stage, "o", before, _ -> {});
+
+        assertThat(bikes(stage)).hasSize(step == Kind.CLOSE || step == Kind.CUT ? BIKES : 0);
+        assertRefillStays(stage);
+    }
+
     /** The own home has the cut. The distant one starts empty, or is mended by a second run. */
     @ParameterizedTest
     @ValueSource(strings = {"damaged", "wiped", "interrupted"})

@@ -104,15 +104,6 @@ class KeptRowLimitsScenarioTest {
         machines.forEach(machine -> snapshots.put(machine, machine.drive.image.copy()));
     }
 
-    /** The late disks are as they were at the end, when the home had logged the move as done. */
-    private void restore() {
-        stage.world.runFor(2 * SECONDS);
-        stage.cluster.machines.forEach(machine -> machine.stop(true));
-        stage.cluster.network.setCensor(message -> message);
-        snapshots.forEach(Machine::restore);
-        stage.cluster.machines.forEach(Machine::start);
-    }
-
     private List<Name> everything() {
         SimClient.Result all = stage.client.readNow(Question.search(new Area.Circle(PARIS, 21_000_000)));
         assertThat(all.error()).isNull();
