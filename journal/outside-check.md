@@ -441,3 +441,12 @@ A fourth reading, of the existing tests that changed between 9ec8ef7 and e1f7799
 | `StreamTest`, `BadBlockTest`, `HomeTableTest`, `HomeStateTest` | By design: scans for fetches, smaller blocks, and a deleted row that stays until its version is forgotten and stored. The assertions are as exact. |
 | `LargeValueScenarioTest` | Unchanged, but `pending-records` is now caught by a unit test, and so by no whole cluster. |
 | The simulator's checks of drops, `DiskCheck`, `RestCheck`, `Aftermath`, `LivenessScenarioTest`, `SlowControlScenarioTest` | The same or stricter. Seeds that drop layers, mix builds or have little memory now run other histories. |
+
+## Every fault, on three cores
+
+A development build of 0.5.0 (847bb7d6) ran all 35 faults with six servers, for 25 minutes. The check and its cluster had three cores, which they shared with other work; the machine's load was 30 to 136 on 32 cores.
+
+Promises 1, 2, 3 and 5 held, over 365,586 saved writes and 108,870 traced searches. All four runs of `recover` ended in time.
+
+Promise 4 was violated 33 times, by writes that ended 1.0 to 1.35 s after their timeout. All of them ended in the run's 16th second, before any fault, and in the 13th only four calls of any kind had ended. After the 49th second none of the calls
+that timed out was 0.4 s late. We take that for eight cold JVMs on three cores, but did not measure how long the client's threads waited for a core. The rule was left as it is.

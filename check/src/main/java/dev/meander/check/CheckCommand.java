@@ -75,7 +75,7 @@ public final class CheckCommand implements Callable<Integer> {
             paramLabel = "FAULT",
             completionCandidates = FaultLabels.class,
             description =
-                    "all (the default), none, or some of: ${COMPLETION-CANDIDATES}. The last three are not among all, and the last two need a C compiler.")
+                    "all (the default), none, or some of: ${COMPLETION-CANDIDATES}. The last two need a C compiler, and are not among all.")
     private @Nullable List<String> faults;
 
     @Option(names = "--import", description = "In place of the usual load, import new items all the time.")
