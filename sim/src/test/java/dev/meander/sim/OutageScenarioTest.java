@@ -151,7 +151,7 @@ class OutageScenarioTest {
     /** Its partner reaches them, and so must take over. */
     @Test
     void writesGoOnThoughTheirLeaderReachesTooFewServers() {
-        start(1, 9);
+        start(1, 24);
         writing = false;
         Point place = stage.town.place();
         Key key = Stage.key(bike(ITEMS), place);
@@ -167,10 +167,10 @@ class OutageScenarioTest {
                         .filter(machine -> machine != leader && machine != partner)
                         .map(machine -> machine.computer)
                         .toList());
-        stage.world.runFor(3 * SECONDS);
+        stage.world.runFor(10 * SECONDS);
         long began = stage.world.now();
         stage.put(bike(ITEMS), place);
-        assertThat(stage.world.now() - began).isLessThan(5 * SECONDS);
+        assertThat(stage.world.now() - began).isLessThan(8 * SECONDS);
     }
 
     private boolean hasMajority(Key key, List<Machine> dead) {

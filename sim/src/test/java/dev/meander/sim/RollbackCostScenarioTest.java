@@ -12,6 +12,7 @@ import dev.meander.wire.DiskProgress;
 import dev.meander.wire.PeerBatch;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +65,22 @@ class RollbackCostScenarioTest {
         assertThat(voters).hasSizeLessThan(24);
         assertThat(changed).isEqualTo(voters);
         assertThat(greeted).hasSizeLessThan(12);
+    }
+
+    /** Every server has reported to the recorders, which must not draw the gossip of all. */
+    @Test
+    void noServerGetsFarMoreThanItsShareOfTheGossip() {
+        Stage stage = new Stage(1, 150, Map.of());
+        Map<Computer, Integer> asked = new HashMap<>();
+        stage.cluster.network.tap((_, to, message) -> {
+            if (message.getRecovery().hasRecordOf()) {
+                asked.merge(to, 1, Integer::sum);
+            }
+        });
+        stage.world.runFor(10 * SECONDS);
+        IntSummaryStatistics calls =
+                asked.values().stream().mapToInt(count -> count).summaryStatistics();
+        assertThat((double) calls.getMax()).isLessThan(4 * calls.getAverage());
     }
 
     private static double hearsayBytesOfAWrite(int servers) {

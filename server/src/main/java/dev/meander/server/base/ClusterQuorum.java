@@ -20,9 +20,16 @@ public final class ClusterQuorum {
 
     private final ImmutableSortedMap<Long, String> zones;
     private final int zoneCount;
+    private final Set<Long> spared;
 
     /** Takes each server's zone, by node id. */
     public ClusterQuorum(Map<Long, String> zones) {
+        this(zones, Set.of());
+    }
+
+    /** The {@code spared} members, such as those kept for the control range, are the last to be in a {@link #sample}. */
+    public ClusterQuorum(Map<Long, String> zones, Set<Long> spared) {
+        this.spared = Set.copyOf(spared);
         this.zones = ImmutableSortedMap.copyOf(zones);
         this.zoneCount = Set.copyOf(zones.values()).size();
     }
@@ -56,14 +63,15 @@ public final class ClusterQuorum {
     public ClusterQuorum with(Map<Long, String> more) {
         Map<Long, String> all = new HashMap<>(zones);
         all.putAll(more);
-        return new ClusterQuorum(all);
+        return new ClusterQuorum(all, spared);
     }
 
     /** At most so many of the members: those with the lowest ids, taken from each zone in turn. */
     public ClusterQuorum sample(int most) {
         Map<String, Integer> counts = new HashMap<>();
         Map<Long, Integer> ranks = new HashMap<>();
-        zones.forEach((node, zone) -> ranks.put(node, counts.merge(zone, 1, Integer::sum)));
+        zones.forEach((node, zone) ->
+                ranks.put(node, spared.contains(node) ? Integer.MAX_VALUE : counts.merge(zone, 1, Integer::sum)));
         return new ClusterQuorum(zones.entrySet().stream()
                 .sorted(Comparator.comparingInt(member -> ranks.getOrDefault(member.getKey(), 0)))
                 .limit(most)

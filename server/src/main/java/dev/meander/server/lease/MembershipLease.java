@@ -11,8 +11,10 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Presence;
 import dev.meander.wire.Server;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -175,13 +177,23 @@ public final class MembershipLease {
     private ClusterQuorum countHolders() {
         if (countedAt != map.position()) {
             countedAt = map.position();
-            Stream<Long> nodes = map.isWhole() && map.route(Key.CONTROL) != null
-                    ? map.routes(Span.ALL).stream()
-                            .flatMap(route -> voters(route.range().getMembers()))
-                    : map.servers().stream().map(Server::getId);
-            holders = new ClusterQuorum(nodes.distinct()
-                    .filter(node -> !isGone(node) && !hasState(node, Server.State.REPLACED))
-                    .collect(Collectors.toMap(node -> node, this::zoneOf)));
+            Set<Long> nodes = new HashSet<>();
+            Set<Long> controlOnly = new HashSet<>();
+            if (map.isWhole() && map.route(Key.CONTROL) != null) {
+                for (ClusterMap.Route route : map.routes(Span.ALL)) {
+                    voters(route.range().getMembers())
+                            .forEach((route.span().contains(Key.CONTROL) ? controlOnly : nodes)::add);
+                }
+                controlOnly.removeAll(nodes);
+                nodes.addAll(controlOnly);
+            } else {
+                map.servers().forEach(server -> nodes.add(server.getId()));
+            }
+            holders = new ClusterQuorum(
+                    nodes.stream()
+                            .filter(node -> !isGone(node) && !hasState(node, Server.State.REPLACED))
+                            .collect(Collectors.toMap(node -> node, this::zoneOf)),
+                    controlOnly);
         }
         return holders;
     }

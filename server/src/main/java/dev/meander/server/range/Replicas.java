@@ -260,7 +260,8 @@ public final class Replicas {
             return;
         }
         long echoNanos = batch.getEchoBoot() == rollback.boot() ? batch.getEchoNanos() : 0;
-        if (echoNanos != 0) {
+        // The recorders hear from every server. If that made them contacts, all gossip would go to them.
+        if (echoNanos != 0 && (batch.getPairReportHeard() == 0 || rollback.isVoter(batch.getFrom()))) {
             membership.heardBy(batch.getFrom(), echoNanos);
         }
         stepDownIfCutOff(now);
