@@ -67,3 +67,4 @@ We expected the barrier to make most of the kept rows' machinery needless. It do
 | Six real servers on three shared cores, 4,000 items moving. Three folders copied, one server killed and started, and three copied 65 s later. | `begin` returned 0.3 s after the first refused write. After the restore all 4,000 items had their places and versions. No write ended in doubt. |
 | The same cluster, with copies from no barrier, and with half from the barrier | Both refused |
 | 700 seeds | 48 restores, all exact. In 29 more, `begin` or `end` failed amid the faults, and in 7 the script died. |
+| 400 seeds that all take snapshots, on a later commit | 195 restores, all exact |

@@ -33,3 +33,4 @@ The restore command of 0.4.0 does not close the ground.
 ## Test
 
 `RestoreScenarioTest`, and the rules `restore-*` of `sim/mutate`.
+On three real servers, counts throughout a restore of 400,000 items gave 0 (22 times), the refusal (230) or 400,000 (43), and nothing else.
