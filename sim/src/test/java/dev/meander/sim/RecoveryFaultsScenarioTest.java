@@ -215,14 +215,14 @@ class RecoveryFaultsScenarioTest {
         Operator.Run run = operator.begin(true);
         AtomicInteger searches = new AtomicInteger();
         cluster.network.tap((from, _, message) -> {
-            if (from == n3.computer && message.getRecovery().hasSearch() && searches.getAndIncrement() == 0) {
+            if (from == n3.computer && message.getRecovery().hasSearch() && searches.getAndIncrement() < 2) {
                 world.after(0, () -> cluster.network.resetLinks(1));
             }
         });
 
         run.await();
 
-        assertThat(searches).as("the two voters, and one again").hasValueGreaterThan(2);
+        assertThat(searches).as("the two voters, and one twice again").hasValueGreaterThan(3);
         assertThat(everything()).hasSize(BIKES);
     }
 

@@ -134,9 +134,7 @@ class RecoveryLimitsScenarioTest {
         cluster.machines.forEach(Machine::start);
         Operator.Run run = operator.carryOut(operator.look());
         cluster.await("the fence", 60, () -> run.hasSaid("Fencing"));
-        n2.stop(true);
-        n2.wipe();
-        n2.start();
+        n2.drive.setAside.clear();
 
         assertThatThrownBy(run::await).hasMessageContaining("no longer what plan");
     }
