@@ -60,6 +60,8 @@ servers than before. "Those that answer lost power at that moment" used to need 
 | A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
 | Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
 
+The first is not rare on a starved machine, where leaders often stop waiting for a slow reader: `meander check` met it with six servers on three cores. The error now says so.
+
 Each needs the peers' evidence to be missing too. One `meander vouch --all` ends them.
 
 ## Hearsay no longer floods

@@ -97,7 +97,10 @@ class HiddenWritesScenarioTest {
         saved.clear();
         hide(List.of(partner), true, 300 * MILLIS);
         assertThat(saved).isNotEmpty();
-        assertThat(restored.host().diskState().getVouchable()).isTrue();
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(PLACE, 1)))
+                        .error())
+                .hasMessageContainingAll("serving without a third replica", "meander vouch " + restored);
     }
 
     @Test

@@ -4,7 +4,10 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
@@ -12,7 +15,6 @@ import dev.meander.wire.DiskProgress;
 import dev.meander.wire.PeerBatch;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,9 +80,15 @@ class RollbackCostScenarioTest {
             }
         });
         stage.world.runFor(10 * SECONDS);
-        IntSummaryStatistics calls =
-                asked.values().stream().mapToInt(count -> count).summaryStatistics();
-        assertThat((double) calls.getMax()).isLessThan(4 * calls.getAverage());
+        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        Map<Long, Machine> byId = stage.cluster.machines.stream()
+                .filter(machine -> !control.contains(machine))
+                .collect(Collectors.toMap(machine -> machine.host().self().getId(), machine -> machine));
+        double ofARecorder = new ClusterQuorum(Maps.transformValues(byId, Machine::zone))
+                .sample(15).members().stream()
+                        .map(byId::get)
+                        .collect(Collectors.averagingInt(machine -> asked.getOrDefault(machine.computer, 0)));
+        assertThat(ofARecorder).isLessThan(1.5 * asked.values().stream().collect(Collectors.averagingInt(n -> n)));
     }
 
     private static double hearsayBytesOfAWrite(int servers) {

@@ -47,7 +47,10 @@ record SiteOutages(Rig rig, Outages outages, RandomGenerator random) {
         return zones;
     }
 
-    /** It may take `vouch` only where the dead and one more server could have gone on by themselves. */
+    /**
+     * It may take `vouch` only where the dead and one more server could have gone on by themselves: if they are a quorum,
+     * or were serving without a replica that a busy machine had slowed.
+     */
     private String expectServiceWithout(List<String> dead, List<String> killed) {
         int servers = rig.servers().size();
         boolean unaided = servers > 4 && 2 * (dead.size() + 1) <= servers;
@@ -59,7 +62,9 @@ record SiteOutages(Rig rig, Outages outages, RandomGenerator random) {
             Place place = failing.getLast();
             if (outages.probes().search(place) && outages.probes().put(place)) {
                 failing.removeLast();
-            } else if (unaided) {
+            } else if (unaided && !outages.probes().failure(place).contains("without a third replica")) {
+                // Another place may tell why.
+                Collections.rotate(failing, 1);
                 Tasks.sleep(Duration.ofMillis(200));
             } else {
                 // It fails while some servers have only just started.

@@ -185,7 +185,9 @@ public final class Replicas {
             return name + " may have been restored from a copy, as several of its peers were; run `meander recover`";
         }
         return name + " waits for " + namesOf(state.getAwaitedList())
-                + " to confirm that its disk is not an old copy; if that cannot be, "
+                + " to confirm that its disk is not an old copy"
+                + (rollback.waitsForAPartner() ? ", since they were serving without a third replica" : "")
+                + "; if that cannot be, "
                 + (state.getVouchable()
                         ? "and you know that it is not, run `meander vouch " + name + "`"
                         : "run `meander recover`");

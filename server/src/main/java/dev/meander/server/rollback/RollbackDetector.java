@@ -116,6 +116,8 @@ public final class RollbackDetector {
     /** It waits because several peers have gone back in time, and nobody can tell that it has not. */
     private boolean amongOldCopies;
 
+    private boolean paired;
+
     /** The operator has said that this disk is no old copy. */
     private boolean vouched;
 
@@ -246,6 +248,11 @@ public final class RollbackDetector {
     /** Whether writes that only this server and that one hold may be acknowledged. If not, it sees to it that they may. */
     public boolean mayAcknowledgeWith(long partner) {
         return !hasPairReports() || reporter.isRecorded(partner);
+    }
+
+    /** Whether it waits because it had been acknowledging writes alone with a server that is silent. */
+    public boolean waitsForAPartner() {
+        return paired;
     }
 
     private boolean hasPairReports() {
@@ -627,9 +634,10 @@ public final class RollbackDetector {
     private boolean clusterRulesOutLaterWrites(List<Testimony> current) {
         Answers answers = new Answers(self, testimonies);
         boolean lostPower = !current.isEmpty() && current.stream().allMatch(RollbackDetector::stoppedWithIt);
+        paired = answers.showOpenPair();
         return hasPairReports()
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
-                && !answers.showOpenPair()
+                && !paired
                 && (lostPower || owner.holdsForAllGround(answers::speakFor));
     }
 
