@@ -29,19 +29,21 @@ final class UnsureItemFile implements UnsureFile {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
+    private final Path folder;
     private final Path file;
     private final Consumer<String> progress;
     private boolean made;
 
     UnsureItemFile(Path folder, Consumer<String> progress) {
-        this.file = folder.toAbsolutePath().normalize().resolve("unsure-" + STAMP.format(Instant.now()) + ".jsonl");
+        this.folder = folder.toAbsolutePath().normalize();
+        this.file = this.folder.resolve("unsure-" + STAMP.format(Instant.now()) + ".jsonl");
         this.progress = progress;
     }
 
     @Override
     public String append(List<Change> rows) {
         try {
-            Durable.createDirectories(file.getParent());
+            Durable.createDirectories(folder);
             Durable.write(file, out -> write(rows, out), WRITE, made ? APPEND : CREATE_NEW);
             Durable.entry(file);
         } catch (IOException | JacksonException e) {

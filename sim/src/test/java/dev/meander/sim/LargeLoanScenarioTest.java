@@ -49,7 +49,7 @@ class LargeLoanScenarioTest {
         AtomicLong written = new AtomicLong(founder.drive.stagedBytes);
         stage.cluster.network.tap((_, to, message) -> {
             if (to == founder.computer) {
-                long sent = message.getRecovery().getLend().getSerializedSize()
+                int sent = message.getRecovery().getLend().getSerializedSize()
                         + message.getRecoveryReply().getSerializedSize();
                 most.accumulateAndGet(held.addAndGet(sent) - (founder.drive.stagedBytes - written.get()), Math::max);
             }
