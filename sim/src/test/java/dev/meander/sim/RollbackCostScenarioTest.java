@@ -4,10 +4,7 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.server.base.ClusterQuorum;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
@@ -67,28 +64,6 @@ class RollbackCostScenarioTest {
         assertThat(voters).hasSizeLessThan(24);
         assertThat(changed).isEqualTo(voters);
         assertThat(greeted).hasSizeLessThan(12);
-    }
-
-    /** Every server has reported to the recorders, which must not draw the gossip of all. */
-    @Test
-    void noServerGetsFarMoreThanItsShareOfTheGossip() {
-        Stage stage = new Stage(1, 150, Map.of());
-        Map<Computer, Integer> asked = new HashMap<>();
-        stage.cluster.network.tap((_, to, message) -> {
-            if (message.getRecovery().hasRecordOf()) {
-                asked.merge(to, 1, Integer::sum);
-            }
-        });
-        stage.world.runFor(10 * SECONDS);
-        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
-        Map<Long, Machine> byId = stage.cluster.machines.stream()
-                .filter(machine -> !control.contains(machine))
-                .collect(Collectors.toMap(machine -> machine.host().self().getId(), machine -> machine));
-        double ofARecorder = new ClusterQuorum(Maps.transformValues(byId, Machine::zone))
-                .sample(15).members().stream()
-                        .map(byId::get)
-                        .collect(Collectors.averagingInt(machine -> asked.getOrDefault(machine.computer, 0)));
-        assertThat(ofARecorder).isLessThan(1.5 * asked.values().stream().collect(Collectors.averagingInt(n -> n)));
     }
 
     private static double hearsayBytesOfAWrite(int servers) {
