@@ -33,6 +33,12 @@ The fourth was first meant to stay, as a window of microseconds. That guess was 
 The limit has two traps. The clock is read after the check, so a pause between the two would give a fresh limit; the first request after any pause is therefore sent as late already, and meets
 the check again. And a link that takes over a second would carry nothing, so a refusal without a pause gives that server twice the round trip as slack, for 10 s.
 
+At first any input at all asked for a quiet second. A Redis connection that went on reading three times a second then stayed stale for good: its next write was refused
+6 s after the pause, and would have been an hour after. Only a full socket keeps input waiting at the caller, so the second now applies from 1 KB on. A connection that never rests still has one write refused.
+
+The limit was also tried under TLS, with 24 callers on HTTP and Redis. Four pauses of the gateway refused 58 writes, none of which happened, and the last within 0.1 s of the wake. Pauses of each server in turn refused none of 7,206.
+Five more pauses undid none of 120 later writes. In the simulator, round trips of 1.1 to 2.4 s refused nothing, nor did one of 1.2 s through a relay. But up to one write in five was sent twice.
+
 ## Options not built
 
 | Option | Why not |

@@ -103,6 +103,19 @@ class PausedGatewayTest {
         }
     }
 
+    @Test
+    void aConnectionThatHasGoneOnReadingTakesWritesAgain() throws Exception {
+        try (Socket reader = greeted(respPort)) {
+            whilePaused(() -> send(reader, "ZCARD busy\r\n"));
+            for (int i = 0; i < 10; i++) {
+                assertThat(firstLine(reader)).isEqualTo(":0");
+                Thread.sleep(300);
+                send(reader, i < 9 ? "ZCARD busy\r\n" : "GEOADD busy 1 1 a\r\n");
+            }
+            assertThat(firstLine(reader)).isEqualTo(":1");
+        }
+    }
+
     private interface Steps {
         void run() throws IOException;
     }

@@ -175,8 +175,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         close();
     }
 
-    private void received() {
-        stale.received();
+    private void received(int bytes) {
+        stale.received(bytes);
         advance();
     }
 

@@ -22,8 +22,11 @@ final class StaleInput {
     /** To be sure that the socket is empty. */
     private static final int FEW_LOOKS = 3;
 
-    /** Once input has come: time for more, which a full socket has kept waiting at the caller. */
+    /** Once much input has come: time for more, which a full socket has kept waiting at the caller. */
     private static final int MANY_LOOKS = 200;
+
+    /** Less than this fills no socket. */
+    private static final int MUCH_BYTES = 1024;
 
     private final Channel channel;
     private final IntSupplier pauses;
@@ -32,6 +35,9 @@ final class StaleInput {
 
     /** How many more looks must find nothing. A look is scheduled while it is above 0. */
     private int looksLeft;
+
+    /** Since it became stale. */
+    private long receivedBytes;
 
     /** @param hasRequests whether the gateway has read any that it has yet to finish */
     StaleInput(Channel channel, IntSupplier pauses, BooleanSupplier hasRequests) {
@@ -53,15 +59,17 @@ final class StaleInput {
         if (count != pausesSeen) {
             pausesSeen = count;
             if (looksLeft == 0) {
+                receivedBytes = 0;
                 lookSoon();
             }
             looksLeft = Math.max(looksLeft, FEW_LOOKS);
         }
     }
 
-    void received() {
+    void received(int bytes) {
         if (isStale()) {
-            looksLeft = MANY_LOOKS;
+            receivedBytes += bytes;
+            looksLeft = receivedBytes < MUCH_BYTES ? FEW_LOOKS : MANY_LOOKS;
         }
     }
 

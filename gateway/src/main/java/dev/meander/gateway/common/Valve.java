@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class Valve extends ChannelDuplexHandler {
     private static final int WRITE_BYTES = 256;
 
     private final Pace pace;
-    private final Runnable onInput;
+    private final IntConsumer onInput;
     private final LongConsumer onOutput;
     private final ChannelFutureListener onSlice;
     private final Queue<ByteBuf> input = new ArrayDeque<>(2);
@@ -33,10 +34,11 @@ final class Valve extends ChannelDuplexHandler {
     private boolean endPending;
 
     /**
+     * @param onInput takes the number of bytes that have come, or 0 for the end of the input
      * @param onOutput takes each change in the memory that output holds
      * @param onSlice is told how each slice of a long write ends, but the last, for which the write's own promise stands
      */
-    Valve(Pace pace, Runnable onInput, LongConsumer onOutput, ChannelFutureListener onSlice) {
+    Valve(Pace pace, IntConsumer onInput, LongConsumer onOutput, ChannelFutureListener onSlice) {
         this.onSlice = onSlice;
         this.pace = pace;
         this.onInput = onInput;
@@ -100,14 +102,14 @@ final class Valve extends ChannelDuplexHandler {
         pace.moved(bytes.readableBytes());
         inputBytes += bytes.capacity();
         input.add(bytes);
-        onInput.run();
+        onInput.accept(bytes.readableBytes());
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext here, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             endPending = true;
-            onInput.run();
+            onInput.accept(0);
         } else {
             here.fireUserEventTriggered(event);
         }
