@@ -2,6 +2,7 @@ package dev.meander.cli;
 
 import static dev.meander.cli.Run.on;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
@@ -9,6 +10,7 @@ import dev.meander.launch.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,9 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ExpireCommandTest {
     private static final Duration HOUR = Duration.ofHours(1);
+    private static final Instant LONG_AGO = Instant.parse("2001-01-01T00:00:00Z");
     private static final Duration OUTAGE = Duration.ofSeconds(15);
 
-    /** The server in fact runs on, so the outage is counted twice. */
+    /** The machine in fact stays on. The command sees that, so the test goes past its check to change the items. */
     @Test
     void anOutageIsTakenOnceOffTheItemsFromBeforeIt(@TempDir Path dir) throws InterruptedException {
         LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());
@@ -34,21 +37,25 @@ class ExpireCommandTest {
             Thread.sleep(OUTAGE.plusSeconds(2));
             long newer = client.write(put("newer").ttl(HOUR)).version();
 
-            on(cluster.dir(), "expire", "--off-from", before, "--off-until", until, "--apply")
-                    .exits(Exit.INVALID, "not all machines were off");
+            on(cluster.dir(), "expire", "--off-from", from, "--off-until", until, "--apply")
+                    .exits(Exit.INVALID, "has been on since");
             on(cluster.dir(), "expire", "--off-from", from, "--off-until", until.plus(HOUR), "--apply")
                     .exits(Exit.INVALID, "in the past");
-            assertThat(on(cluster.dir(), "expire", "--off-from", from, "--off-until", until)
+            assertThat(on(cluster.dir(), "expire", "--off-from", LONG_AGO, "--off-until", LONG_AGO.plus(HOUR))
                             .ok()
                             .out())
-                    .contains("Overdue: 1. To be shortened: 1.");
+                    .contains("Overdue: 0. To be shortened: 0.");
+            assertThatThrownBy(() -> new Outage(before, until).takeOff(client, true))
+                    .hasMessageContaining("not all machines were off");
+
+            Outage outage = new Outage(from, until);
+            outage.takeOff(client, false);
+            assertThat(List.of(outage.deleted, outage.shortened)).containsOnly(1L);
             assertThat(client.get("a", "short")).isPresent();
 
-            for (int changes : new int[] {1, 0}) {
-                assertThat(on(cluster.dir(), "expire", "--off-from", from, "--off-until", until, "--apply")
-                                .ok()
-                                .out())
-                        .contains("Deleted: " + changes + ". Shortened: " + changes + ".");
+            for (long changes : new long[] {1, 0}) {
+                outage.takeOff(client, true);
+                assertThat(List.of(outage.deleted, outage.shortened)).containsOnly(changes);
             }
             assertThat(client.get("a", "short")).isEmpty();
             assertThat(client.get("a", "lasting").orElseThrow().timeLeft()).isNull();

@@ -141,7 +141,9 @@ final class NodeHost implements Host {
 
     @Override
     public Setup setup() {
+        long nowMicros = Math.min(services.loop().wallMicros(), services.clock().now());
         return Setup.newBuilder()
+                .setBootedUs(nowMicros - 1000 * services.clusterTime().machine.millis())
                 .setRelease(Protocol.RELEASE)
                 .setOldest(config.versions().oldest())
                 .setNewest(config.versions().newest())

@@ -66,6 +66,7 @@ final class StatusReport {
                 node,
                 (_, line) -> line.setVersion(setup.getRelease())
                         .setNewestClusterVersion(setup.getNewest())
+                        .setBootedUs(setup.getBootedUs())
                         .setCatchingUp(catchingUp));
     }
 
