@@ -38,7 +38,12 @@ long as any deadline from before is pending, and exports and recoveries count fr
 ## The repair
 
 Advancing a home's time by the outage would make everything that was written since go early. So `meander expire` works on items, by
-version, through the ordinary client, and needs nothing of the servers.
+version, through the ordinary client.
+
+At first it took the operator's word. But stopping the servers looks like an outage to an operator, and that time has been counted: the command then deleted
+items that were not due. Times in the wrong zone did the same, and so did clocks that came up behind, which give new items the versions of old ones. One check ends all three:
+each server reports when its machine came on, by the slower of its wall and version clocks, and that must be after the outage. The price is that a machine
+which has been on all along, and has since taken a server, blocks the command.
 
 ## What went wrong
 
@@ -65,6 +70,10 @@ was due, against 3 s. That is one run of each, on a busy machine.
 The simulator now holds each item to its whole time to live. The old design passed 600 seeds of that, since only one wall clock leapt at a time.
 Once all could leap together, also during a blackout, it failed 3 seeds of 300, and the new one none of 600.
 
+A second search, for lateness, ran 30 simulated clusters of 3 to 6 servers through 270 s of random kills, pauses, partitions, splits, leaps of the wall clocks, and
+moves, new disks or reboots. No item went early, and no export gave one over 0.1 s too little. In the 18 without reboots the last item went 2.3 to 3.9 s after its write's start plus its time to live.
+In three that were traced, setting the clocks anew lost under 0.1 s each time. On real servers, a roll from 0.4.0 and a stop of 15 s each kept the time left to within 0.2 s, also for 100 years.
+
 An idle home with expiring items logs one entry and makes two calls every 10 s. With 6,250 homes on 400 servers that is 1.6 entries a second for each leader's server.
 This follows from the count in one simulated home, and was not run at that size.
 
@@ -73,4 +82,4 @@ This follows from the count in one simulated home, and was not run at that size.
 - Clocks that all gain more than 2 s over an item's life make it early. No machine can see that.
 - Deadlines that 0.3.0 stored have only wall clocks to go by, once, at the first start.
 - Until `meander upgrade`, deadlines are counted in the shared time, so a pause of all servers in reach can still make one early.
-- A deadline that was written to the ground by a stale shared time, and whose home is then lost with every copy that knew of the leap, is taken as it stands.
+- A deadline that was written to the ground by a stale shared time, and whose home is then lost with every copy that knew of the leap, is taken as it stands. `HomeTimeScenarioTest` shows that.

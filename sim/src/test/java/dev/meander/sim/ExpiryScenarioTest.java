@@ -302,6 +302,7 @@ class ExpiryScenarioTest {
         assertThat(stage.client.writeNow(edit(stage, 0, null, 600)).error())
                 .extracting(MeanderException::code)
                 .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(stage.client.readNow(EXPORT).error()).hasMessageContaining("has yet to learn its time");
     }
 
     @ParameterizedTest

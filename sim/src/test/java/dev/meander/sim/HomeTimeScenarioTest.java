@@ -17,6 +17,7 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +198,45 @@ class HomeTimeScenarioTest {
         assertThat(read(stage, all)).hasSize(1);
         stage.world.runFor(100 * SECONDS);
         assertThat(read(stage, all)).isEmpty();
+    }
+
+    /** Only the home knew that the deadline on the ground was counted from a time that had stood still. */
+    @Test
+    void aWriteAtAHomeThatHasStoodStillGetsItsWholeTimeIfTheHomeIsThenLost() {
+        Stage stage = stage(7);
+        List<Machine> sleepers = stage.cluster.machines.subList(0, 3);
+        List<Machine> others = stage.cluster.machines.subList(3, 7);
+        Key ground = Stage.key(bike(0), stage.town.place());
+        put(stage, 0, 1000);
+        stage.place(Key.CONTROL, others.subList(0, 3));
+        stage.place(HOME, sleepers);
+        stage.place(ground, sleepers);
+        Runnable heal = stage.cluster.network.separate(
+                sleepers.stream().map(machine -> machine.computer).toList(),
+                others.stream().map(machine -> machine.computer).toList());
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(40 * SECONDS);
+        wakes.forEach(Runnable::run);
+        stage.world.runFor(5 * SECONDS);
+        long due = put(stage, 0, 200);
+        heal.run();
+        stage.rest();
+        stage.place(ground, others.subList(0, 3));
+        stage.place(HOME, sleepers);
+        sleepers.forEach(machine -> machine.stop(false));
+        sleepers.forEach(Machine::wipe);
+        sleepers.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        new Operator(stage.cluster).recover();
+
+        Question all = Question.search(stage.town.whole());
+        assertThat(read(stage, all)).hasSize(1);
+        stage.world.runFor(due - 2 * SECONDS - stage.world.now());
+        List<Item> left = read(stage, all);
+        KnownIssue.shows(
+                "an item that is not due",
+                () -> assertThat(left).as("an item that is not due").hasSize(1));
     }
 
     @ParameterizedTest
