@@ -6,7 +6,10 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
@@ -17,12 +20,14 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.RangeDescriptor;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -169,6 +174,53 @@ class NarrowRecoveryScenarioTest {
         operator.recover();
 
         assertThat(everything().get("b0")).isEqualTo("pending");
+    }
+
+    /** A home's leader drops the steps that are due during a hold, and may see no tick before that has ended. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aHomeThatIsHeldOnlyForAMomentFinishesItsPendingChanges(long seed) {
+        arrange(seed, Stage.key(bike(0), PARIS));
+        lost = message -> message.getStep().getStepsCount() > 0;
+        IntStream.range(0, IN_PARIS).forEach(number -> {
+            var _ = stage.client.client.write(put(number, PARIS, "pending"));
+        });
+        stage.world.runFor(SECONDS / 10);
+        doomed.subList(0, 2).forEach(machine -> machine.stop(true));
+        lost = _ -> false;
+
+        operator.recover();
+
+        stage.world.runFor(5 * SECONDS);
+        IntStream.range(0, IN_PARIS).forEach(number -> write(put(number, PARIS, "later")));
+        assertAgreement();
+    }
+
+    /** The ground has lost the put that the patch was meant for, and the patch's client waits throughout. */
+    @Test
+    void aPatchThatIsLeftOutIsNotAnsweredAsSaved() {
+        arrange(1, Stage.key(bike(0), PARIS));
+        SimClient patient = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(2)));
+        doomed.getLast().stop(true);
+        stage.world.runFor(3 * SECONDS);
+        write(put(0, PARIS, "again"));
+        stage.world.runFor(2 * SECONDS);
+        lost = message -> message.getStep().getStepsCount() > 0;
+        CompletableFuture<Outcome> patch =
+                patient.client.write(Write.patch("bikes", "b0").value("patched".getBytes(UTF_8)));
+        loseTheOthers();
+        lost = _ -> false;
+
+        operator.recover();
+
+        stage.cluster.await("the patch", 30, patch::isDone);
+        assertThat(everything().get("b0")).isEqualTo("first");
+        assertThat(patch).isCompletedExceptionally();
+        assertThat(patch.exceptionNow())
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+        write(put(0, PARIS, "later"));
     }
 
     @Test

@@ -22,8 +22,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Runs the writes of one home, one {@link Turn} at a time for each name. It lasts for one term and one span;
- * its successor finishes whatever the log says is pending.
+ * Runs the writes of one home, one {@link Turn} at a time for each name. It lasts for one term and one span,
+ * and until a recovery holds the home. Its successor finishes whatever the log says is pending.
  */
 final class HomeLeader {
     record Request(ItemName name, Write write, Consumer<WriteResult> reply) {}
@@ -39,6 +39,7 @@ final class HomeLeader {
     private final Replica replica;
     private final Leadership leadership;
     private final Span span;
+    private final int holdChanges;
     /** A predecessor in the same term may have proposed up to here. */
     private final long inheritedIndex;
 
@@ -66,6 +67,7 @@ final class HomeLeader {
         this.leadership = leadership;
         this.state = (HomeState) replica.state();
         this.span = replica.span();
+        this.holdChanges = replica.holdChanges();
         this.inheritedIndex = leadership.lastIndex();
         this.log = new HomeLog(this, leadership);
         this.time = new Timekeeper(this, uptimes, services.clusterTime());
@@ -76,7 +78,7 @@ final class HomeLeader {
         return !ended
                 && replica.leadership().orElse(null) == leadership
                 && replica.span().equals(span)
-                && !replica.isHeld();
+                && replica.holdChanges() == holdChanges;
     }
 
     void submit(Request request) {

@@ -70,6 +70,7 @@ public final class Replica implements Member {
     private long complete;
     private long leaderLogBase;
     private long tickedIndex;
+    private int holdChanges;
 
     Status status;
     /** The generation that was read from the disk, or that of the last freeze to be safe there. */
@@ -298,6 +299,11 @@ public final class Replica implements Member {
         return descriptor.getHeldBy() != 0;
     }
 
+    /** Changes whenever a hold begins or ends, so it shows one that was too short for anybody to see. */
+    public int holdChanges() {
+        return holdChanges;
+    }
+
     /** A range serves nothing while it is held, nor until it has enough voters: no write may rest on too few disks. */
     public boolean replicated() {
         int old = descriptor.getMembers().getOldVotersCount();
@@ -441,6 +447,7 @@ public final class Replica implements Member {
             descriptor = next;
             span = Wire.span(next);
         });
+        holdChanges += next.getHeldBy() != old.getHeldBy() ? 1 : 0;
         services.map().learn(hint());
         if (raft.isLeader()) {
             // A removed replica gets no more of the log, so it would not hear of its removal from that.

@@ -1,8 +1,10 @@
 package dev.meander.server.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -22,6 +24,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.Message;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeMeta;
@@ -33,6 +36,7 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -217,10 +221,21 @@ final class LeaderRequests {
                         .filter(row -> span.contains(ItemName.of(row.getName()).homeKey()))
                         .forEach(mend::addRows);
                 // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
-                mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : 0);
+                mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : highestLeftOut(mend));
                 mend.setSetBack(replica.descriptor().getRevived());
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)), _ -> {});
             }
+        }
+
+        /** Of the pending changes that these rows replace. Their receipts must go, or a repeat would be told "saved". */
+        private long highestLeftOut(HomeMend.Builder mend) {
+            Set<ByteString> names =
+                    mend.getRowsList().stream().map(Place::getName).collect(toSet());
+            return replica.state().meta().getPendingList().stream()
+                    .filter(change -> names.contains(change.getName()))
+                    .mapToLong(Change::getVersion)
+                    .max()
+                    .orElse(0);
         }
 
         void listPending() {
