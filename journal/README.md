@@ -15,6 +15,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Pledges](pledges.md) | One epoch for each pair of servers renews all their leases: an idle server takes 1.55% of a core, not 5.5%. [Failing servers](failing-servers.md) shortened its 2 s lease. |
 | [Stopped clocks](stopped-clocks.md) | A lease must also hold by the caller's clock. Hidden pauses gave a stale answer in 4 of 6 tries, and now in none. The case of both machines stopping was [fixed later](bugs/two-stopped-clocks-stale-answer.md). |
 | [Taking `server/range` apart](range-package.md) | Moves and merges became functions of the descriptor. The largest cycle fell from 24 classes to 6, for about 1,060 more lines. |
+| [Deleting the callers' clocks](deleting-callers-clocks.md) | Witnesses cover what the caller's clock did, but for one case, which is now part of their rule. It replaces [stopped clocks](stopped-clocks.md). |
 
 ## The index and searches
 
@@ -29,6 +30,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Unhindered searches](unhindered-searches.md) | A merge joins the two indexes in memory, and searches go on through it: failed queries fell from 23,862 to 0. |
 | [Streaming](streaming.md) | Pages of 256 KiB, and a first reply needs only the incomplete notes (none at all was shown wrong). [Chosen ids](chosen-ids.md) replaced its 77-bit table of names. |
 | [Ids chosen to collide](chosen-ids.md) | A crafted pair of ids could silently drop an item. Names now get a keyed 128-bit SipHash, at 131 ns a name in a large answer, not 93, and a page may end inside a key. |
+| [Exact numbers and conditions](conditions.md) | Fields hold 64-bit whole numbers, and an unquoted value is read as each field's own type. |
 
 ## Writes
 
@@ -43,6 +45,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Patches, expiry and drops](patches.md) | The home logs a patch and the ground fills in the rest: 6,000 `GEOADD`s a second on one member, not 7. Homes log expiries as deletes. Dropping that way took 155 s for 10 million items, and [drops by range](drops.md) replaced it. |
 | [Dropping a layer](drops.md) | Each home logs a cut, and the ground erases by range: a drop takes 6.6 s, not 155, with query p99 at 9.7 ms against 6.5 in calm. |
 | [Timeouts and stamps](timeouts-and-stamps.md) | Timeouts follow the cluster's lease, versions may lead the clock by 0.8 s at most, and pending values are no longer written at every checkpoint. |
+| [A drop has one cut](one-cut.md) | A drop closes its layer while it runs, so it is one fact that `recover` can apply at any time. Writes of the layer wait. |
+| [Expiry that is never early](expiry.md) | Each home logs a clock for each voter's uptime, and an item goes when a majority have passed its deadline. It replaces the handling of leaps, and is no shorter. |
 
 ## Overload and failing servers
 
@@ -66,6 +70,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Client threads](client-threads.md) | A call goes to the first thread that keeps up: 40 to 48 µs an operation once warm, where seven clients took 90. One or two cores cost 4 to 8% more. |
 | [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
+| [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 
 ## Storage and memory
 
@@ -79,6 +84,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
 | [The garbage collector](collector.md) | Shenandoah on machines of one or two cores, with pauses of at most 10 ms where G1's reached 113. G1 elsewhere, since Shenandoah takes the whole heap. |
+| [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |
 
 ## Damage and recovery
 
@@ -87,6 +93,10 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Old disks and empty folders](old-disks.md) | Two losses reproduced and fixed: a beat logged each second decides who may vouch, and a replaced disk may come back. A copy from within about 2 s of a cut could still pass, which was [narrowed later](bugs/a-cut-off-witness-vouches.md). |
 | [Damage](damage.md) | A bad block costs a replica its rows, not a server its disk: it keeps voting, and takes a snapshot. A manifest replaces RocksDB. |
 | [Recovery](recovery.md) | A coordinator that keeps nothing founds new ranges from the best copies. Snapshots of different moments lost movers, 988 of a million items in one run, until [their rows were kept](bugs/snapshots-lose-movers.md). |
+| [Starting without a dead peer](dead-peers.md) | Two servers may not go on alone until the cluster has recorded that, so the cluster can confirm a disk whose peers cannot. |
+| [A plan, and unsure rows](recovery-plan-and-unsure-rows.md) | The only consent to a loss is a plan's code, and doubtful rows go to a file. |
+| [A recovery costs what was lost](recovery-costs-what-was-lost.md) | Servers filter the rows, and one home is held at a time. |
+| [A barrier for disk snapshots](snapshot-barrier.md) | Writes pause while the snapshots are taken. Any other set of restored disks is a salvage. |
 
 ## Import, export and backup
 
@@ -96,6 +106,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Import speed](import-speed.md) | New items bypass the index: nine servers went from 247,000 items a second to 488,000. A million a second into three was missed by a factor of four. |
 | [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
+| [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |
 
 ## Placement, surges and scale
 
@@ -109,6 +120,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A slow control leader](slow-control.md) | Raft's messages queued behind reports. With both paced by size, 1,000 simulated servers keep one leader, where one fell every 7 s. That this caused the real failure is unproved. |
 | [A thousand simulated servers](simulated-scale.md) | The control leader stays under half a core, mostly by measuring better, with a quarter of the messages. A layout by tree takes 37 s, not 70; [slow control](slow-control.md) has later times. |
 | [On separate machines](scale.md) | 400 servers held 380,000 operations a second for five minutes with no failure, at a query p99 of 26 ms. The layout at 1,000 failed. |
+| [Repair and room](repair-and-room.md) | A disk has four states. One that is short of room takes no replica, and one that stays full hands its own over. |
 
 ## Running a cluster
 
@@ -129,3 +141,4 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Checked load](checked-load.md) | The bench computes its data, logs its writes and judges afterwards: 429 ns to draw an operation among 200 million items. |
 | [The baseline](baseline.md) | The first commit to do the whole job: query p99 of 3.2 ms at 5,000 operations a second. It can lose a write, and is kept only for comparison. |
 | [Tuning](tuning.md) | Less inlining (109 µs an operation, not 122), reads from any replica, and G1. [Collector](collector.md) revisits G1; [pledges](pledges.md), then [failing servers](failing-servers.md), replaced its 1,200 ms lease. |
+| [The time that CI takes](ci-time.md) | One build, the simulator's tests in one parallel JVM, and cores of their own for timed tests. |

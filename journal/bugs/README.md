@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug: who found it, how it showed, its cause, the fix with the attempts that failed, the cost and the test. Models found and
-labelled them all. Those that are still open are among the README's [known issues](../../README.md#known-issues).
+labelled them all. Those that are still open are among the [known issues](../../docs/known-issues.md).
 
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
 - [A dropped layer came back through a run with a bad index](a-bad-index-undoes-a-drop.md)
@@ -24,6 +24,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)
+- [A write in doubt took effect after a later one, once a recovery had lost the receipt](a-late-write-outlives-its-receipt.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
@@ -49,6 +50,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
+- [A client took a restarted server's old map, and searched at a former owner](a-stale-source-sets-the-map-back.md)
 - [A gateway that stopped ended a part of an answer with a clean close](a-stopping-gateway-ends-a-part-cleanly.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
@@ -143,7 +145,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [`recover` could take a new item for one that was deleted](mending-raises-a-homes-mark.md)
 - [Under a locale that is not installed, two ids became one](missing-locale-merges-ids.md)
 - [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
-- [An import holds a list inside another list's element in memory](nested-lists-are-held-whole.md)
+- [An import held a list inside another list's element in memory](nested-lists-are-held-whole.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
 - [New folders were not synced into their parents](new-folders-not-synced.md)
 - [A server that restarted while most were out refused writes with a time to live](no-time-while-most-servers-are-out.md)
@@ -158,6 +160,7 @@ labelled them all. Those that are still open are among the README's [known issue
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
+- [Searches answered from a cluster that was only partly restored](part-of-a-restore-passes-for-all.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
 - [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
 - [`recover --plan` went on past bad blocks that it found after its fence](plan-ignores-later-bad-blocks.md)

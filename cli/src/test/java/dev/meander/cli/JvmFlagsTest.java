@@ -54,11 +54,11 @@ class JvmFlagsTest {
             Main.forgetAddressesSoon();
             Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
             Files.writeString(hosts, "");
-            assertThatThrownBy(() -> InetAddress.getByName("pod.test")).isInstanceOf(UnknownHostException.class);
+            assertThatThrownBy(() -> InetAddress.getAllByName("pod.test")).isInstanceOf(UnknownHostException.class);
             for (String address : List.of("127.0.0.10", "127.0.0.20")) {
                 Files.writeString(hosts, address + " pod.test");
                 Thread.sleep(1500);
-                assertThat(InetAddress.getByName("pod.test").getHostAddress()).isEqualTo(address);
+                assertThat(InetAddress.getAllByName("pod.test")).containsExactly(InetAddress.ofLiteral(address));
             }
         }
     }
