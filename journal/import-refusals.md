@@ -65,3 +65,31 @@ Every unused cell is now looked at. With `--dry-run` on 1.5 million rows, one ru
 | GeoJSON with a nested object in each feature | 7.2 | 10.5 |
 
 Remarks that the old grammar passed, such as `(e.g. -71.06)` and `(NAD83)`, now need `--assume-wgs84`.
+
+## A second set of files
+
+A model that had not written the code made 90 new files of the same kinds. These passed with something misplaced or left out, and no longer do:
+
+| File | Rule |
+|---|---|
+| Signs or unknown words for sides (`+` and `-`, `ю.ш.`, `is_west`) | A column that its name or its place ties to a coordinate is in doubt whatever it says. A dash counts once its column has had a plus. |
+| An unlisted datum under `LatLongDatum` or `Sistema de referencia`, or in a title | More names count as names for systems, under which only WGS 84 passes. |
+| `West Longitude`, `lon oeste`, `-lon` | Headings use the same words as columns of sides. |
+| A second list in projected metres, or as JSON inside a text | It is reported. Only elements of lists count, since `{"total": 50000, "offset": 20000}` is ordinary. |
+| Two stray quotes in CSV, which made one row of three | The row is bad if its lines are rows by themselves. |
+| A `--field-column` that no row of a long JSON file has | The file is read beforehand, until a row has it. |
+
+Spanish yes and no, streets' directions and English regions were refused as sides. Numbers that have signs of their own now clear such a column, unless it is tied to them.
+
+A wrong guess: any name with `lat` before `datum` seemed safe to take for a system's, but that is also the German `Installationsdatum`. `flat_ref` was likewise taken for `lat_ref`.
+
+Reporting every other list of objects was considered, and would refuse the links, facets and warnings of ordinary replies. So a list with neither an id-like name nor
+numbers still passes. So do a side in an unknown language under an unrelated name, an unlisted datum under such a name, and a row that is cut short in the middle of a file.
+
+A profile put the cost of unused cells in patterns, and in names that were simplified again for every row. What a name tells is now remembered, and a cell's first
+characters decide whether a pattern is tried. CPU seconds of `--dry-run` on a million rows, three alternating runs each on three cores of a busy machine:
+
+| File | 0.4.0 | Before | After |
+|---|---|---|---|
+| CSV with five unused columns | 3.2, 4.0, 4.2 | 5.8, 6.9, 7.0 | 4.0, 4.7, 5.0 |
+| GeoJSON with a nested object in each feature | 5.8, 6.8, 7.8 | 8.7, 10.1, 11.0 | 7.9, 8.2, 8.3 |

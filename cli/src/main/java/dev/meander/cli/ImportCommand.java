@@ -100,7 +100,10 @@ final class ImportCommand extends ClientCommand implements Report {
             description = "Read rows that end early, even if they may have slipped or been cut off.")
     private boolean shortRows;
 
-    @Option(names = "--verbatim", description = "Keep the apostrophes that an export puts before formulas.")
+    @Option(
+            names = "--verbatim",
+            description =
+                    "Keep the apostrophes that an export puts before formulas, and quoted lines that look like rows.")
     private boolean verbatim;
 
     @Option(names = "--dry-run", description = "Check the file and save nothing. Needs no cluster.")
@@ -200,6 +203,13 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     private void load(InputStream in) throws IOException {
+        if (size() > 0 && !options().fieldColumns().isEmpty()) {
+            try (InputStream again = Files.newInputStream(file)) {
+                ItemReader.requireFieldColumns(file.toString(), again, options());
+            } catch (BadFileException e) {
+                throw new IllegalArgumentException(label() + ": " + e.getMessage(), e);
+            }
+        }
         // A client's thread sends rows half as fast as this one reads them.
         try (MeanderClient client = cluster.connect();
                 MeanderClient second = cluster.connect()) {

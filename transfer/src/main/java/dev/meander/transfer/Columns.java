@@ -9,10 +9,12 @@ import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -67,6 +69,7 @@ final class Columns {
     @Nullable
     String doubt;
 
+    private final List<String> labels = new ArrayList<>();
     private final Map<Field, Place> positions = new EnumMap<>(Field.class);
     private final Map<String, List<Place>> places = new HashMap<>();
 
@@ -91,6 +94,10 @@ final class Columns {
                 .filter(column ->
                         !positions.containsValue(new Place(column, "")) && !otherIds.contains(new Place(column, "")))
                 .toArray();
+        Set<String> seen = new HashSet<>(List.of(""));
+        for (String name : names) {
+            labels.add(seen.add(name) && Ints.tryParse(name) == null ? name : Integer.toString(labels.size() + 1));
+        }
     }
 
     private void place(Field field, Map<Field, String> chosen) {
@@ -208,6 +215,11 @@ final class Columns {
     @Nullable
     Place place(String wanted) {
         return Iterables.getFirst(places.computeIfAbsent(wanted, _ -> find(wanted, names)), null);
+    }
+
+    /** As an option would name it. Columns of one name, or of none, go by their numbers. */
+    String label(int column) {
+        return labels.get(column);
     }
 
     /** Throws unless there is a column for this option. */

@@ -29,7 +29,18 @@ final class Coordinate {
     }
 
     static boolean isNumber(String text) {
-        return SPELLED.matcher(text.strip()).matches();
+        return isDecimal(text) || SPELLED.matcher(text.strip()).matches();
+    }
+
+    /** The usual spelling, which needs no pattern. */
+    private static boolean isDecimal(String text) {
+        int point = text.indexOf('.');
+        for (int i = text.startsWith("-") ? 1 : 0; i < text.length(); i++) {
+            if (i != point && (text.charAt(i) < '0' || text.charAt(i) > '9')) {
+                return false;
+            }
+        }
+        return point >= 0 && point < text.length() - 1;
     }
 
     /** The number, if it has a fraction and could be degrees, and otherwise NaN. */

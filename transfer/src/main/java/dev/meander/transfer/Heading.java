@@ -43,6 +43,8 @@ final class Heading {
         String bare = remarked ? name.substring(0, remark.start()) : name;
         if (!OTHER_ENDING.matcher(bare).find()
                 && !Crs.isMentioned(bare)
+                && !bare.startsWith("-")
+                && (field == Field.POSITION || !Sides.isReversedBy(field, bare))
                 && (!remarked || isUsual(field, bare, remark.group()))) {
             return Optional.empty();
         }

@@ -1,7 +1,9 @@
 package dev.meander.transfer;
 
 import com.google.common.base.CharMatcher;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Looks inside one item for others, as a city may hold its places. The file does not say which of them are meant. */
@@ -18,11 +20,15 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
         if (value.isScalar() || overrides.skips(path) || Likeness.BOUNDS.contains(Columns.plain(value.name))) {
             return Optional.empty();
         }
-        List<JsonValue> placed = value.children().stream()
-                .filter(child -> !child.isScalar() && !Likeness.BOUNDS.contains(Columns.plain(child.name)))
-                .filter(child -> likeness.mayHavePositionNear(new JsonRecord(child), lat, lon))
-                .limit(2)
-                .toList();
+        List<JsonValue> placed = new ArrayList<>(2);
+        for (JsonValue child : value.children()) {
+            if (!child.isScalar()
+                    && placed.size() < 2
+                    && !Likeness.BOUNDS.contains(Columns.plain(child.name))
+                    && likeness.mayHavePositionNear(new JsonRecord(child), lat, lon)) {
+                placed.add(child);
+            }
+        }
         boolean found;
         if (value.isArray()) {
             // A geometry's points are its shape.
@@ -37,15 +43,22 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
                             || placed.stream().anyMatch(member -> DIGIT.matchesAnyOf(member.name))
                             || (likeness.mayHaveId(record) && likeness.mayHavePositionNear(record, lat, lon)));
         }
-        return found
-                ? Optional.of(path)
-                : value.children().stream()
-                        .flatMap(child -> find(child, Overrides.join(path, child.name), partlyRead).stream())
-                        .findFirst();
+        Optional<String> inner = found ? Optional.of(path) : Optional.empty();
+        for (JsonValue child : value.children()) {
+            if (inner.isEmpty() && !child.isScalar()) {
+                inner = find(child, Overrides.join(path, child.name), partlyRead);
+            }
+        }
+        return inner;
     }
 
     /** Anything beside its coordinates could be one. */
     private boolean mayHaveId(JsonValue element) {
-        return element.children().size() > 2 || likeness.mayHaveId(new JsonRecord(element));
+        JsonRecord record = new JsonRecord(element);
+        return record.size()
+                        > (Columns.find(Field.POSITION, record.names, Map.of()).isEmpty() || element.get("type") != null
+                                ? 2
+                                : 1)
+                || likeness.mayHaveId(record);
     }
 }

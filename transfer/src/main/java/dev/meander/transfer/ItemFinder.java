@@ -123,6 +123,10 @@ final class ItemFinder implements JsonReader.Items {
         if (value.isScalar()) {
             if (Position.isSpelled(value.text())) {
                 omitted.add(new Omission(value.line, path, 1, Kind.NAMELESS, "it has no id"));
+            } else if (new InnerItems(likeness, overrides, Double.NaN, Double.NaN)
+                    .find(value.parsed(), path, false)
+                    .isPresent()) {
+                omitted.add(new Omission(value.line, path, 1, Kind.NAMED, "it is JSON inside a text"));
             }
         } else if (value.isObject() && !listed && taken.contains(path) && isItem(value)) {
             // Converters from XML write a list of one as its element.
@@ -170,7 +174,9 @@ final class ItemFinder implements JsonReader.Items {
                                 + option("--items", String.valueOf(taken.ceiling(path.isEmpty() ? "" : path + ".")))
                                 + " reads only those");
             }
-        } else if (likeness.mayHavePosition(record) || (named && isOneOfMany(object, record, listed, path))) {
+        } else if (likeness.mayHavePosition(record)
+                || ((named || (listed && Likeness.mayBeProjected(object)))
+                        && isOneOfMany(object, record, listed, path))) {
             omitted.clear();
             omitted.add(new Omission(object.line, path, 1, named ? Kind.NAMED : Kind.NAMELESS, items.whyNot(record)));
         } else if (omitted.all().stream()
@@ -231,7 +237,12 @@ final class ItemFinder implements JsonReader.Items {
         });
         if (lists == before) {
             omitted.addAll(emptyGroups);
-            if (omitted.count() == 0 && likeness.mayHavePosition(start)) {
+            if (omitted.count() == 0
+                    && (likeness.mayHavePosition(start)
+                            || (array.isList()
+                                    && array.children().stream()
+                                            .anyMatch(row -> row.isArray() && Likeness.mayBeProjected(row))
+                                    && !Likeness.BOUNDS.contains(Columns.plain(array.name))))) {
                 omitted.add(new Omission(array.line, path, 1, Kind.NAMELESS, items.whyNot(start)));
             }
         }

@@ -52,6 +52,40 @@ public final class ItemReader {
      */
     public static long read(String name, InputStream bytes, ReadOptions options, Report report, Consumer<Row> sink)
             throws IOException {
+        Rows rows = new Rows(options, report, sink);
+        read(name, bytes, report, rows);
+        rows.finish();
+        return rows.bad();
+    }
+
+    /**
+     * Reads until each {@code --field-column} has been met, which in JSON may take the whole file.
+     *
+     * @throws BadFileException only if one is in no row. Other faults are left for the import to report.
+     */
+    public static void requireFieldColumns(String name, InputStream bytes, ReadOptions options) {
+        Rows rows = new Rows(options, Report.NOBODY, _ -> {});
+        try {
+            read(
+                    name,
+                    new ProxyInputStream(bytes) {
+                        @Override
+                        protected void beforeRead(int count) throws IOException {
+                            if (!rows.fieldColumns.isWaiting()) {
+                                throw new IOException("all have been met");
+                            }
+                        }
+                    },
+                    Report.NOBODY,
+                    rows);
+        } catch (BadFileException | IOException stopped) {
+            return;
+        }
+        rows.requireFieldColumns();
+    }
+
+    private static void read(String name, InputStream bytes, Report report, Rows rows) throws IOException {
+        ReadOptions options = rows.options;
         BufferedReader text = decode(Format.isCompressed(name) ? gunzip(bytes) : bytes, options.encoding());
         char[] buffer = new char[START_CHARS];
         text.mark(START_CHARS);
@@ -73,15 +107,12 @@ public final class ItemReader {
             throw new BadFileException("this is not " + options.encoding() + " text; save a workbook as CSV, unpack an"
                     + " archive, or name the encoding with --encoding");
         }
-        Rows rows = new Rows(options, report, sink);
         try {
             read(format(name, options), start, text, rows);
         } catch (BadFileException | IOException e) {
             rows.release();
             throw e;
         }
-        rows.finish();
-        return rows.bad();
     }
 
     private static void read(Optional<Format> given, String start, BufferedReader text, Rows rows) throws IOException {

@@ -1,6 +1,10 @@
 package dev.meander.transfer;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Range;
+import com.google.common.primitives.Doubles;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -21,15 +25,24 @@ final class Likeness {
 
     private static final Pattern ID_NAME = Pattern.compile("(?i:(?:.*[\\W_])?u{0,2}id)|.*[a-z]I[Dd]");
     private static final Pattern LAT_NAME =
-            Pattern.compile("(?i:(?:.*[\\W_])?lat)(?:itude)?(?![a-z]).*|.*Lat(?:itude)?");
+            Pattern.compile("(?i:(?:.*[\\W_])?(?:lat|northing))(?:itude)?(?![a-z]).*|.*Lat(?:itude)?");
     private static final Pattern LON_NAME =
-            Pattern.compile("(?i:(?:.*[\\W_])?(?:long?|lng))(?:itude)?(?![a-z]).*|.*L(?:ong?|ng)(?:itude)?");
+            Pattern.compile("(?i:(?:.*[\\W_])?(?:long?|lng|easting))(?:itude)?(?![a-z]).*|.*L(?:ong?|ng)(?:itude)?");
     private static final Pattern DEGREES = Pattern.compile("\\W*+[NSEW]?\\W*+\\d");
 
     /** How far what is listed inside an item may be from it, if only its numbers tell that it has a position. */
     private static final double NEAR_DEGREES = 10;
 
+    /** The sizes of projected metres, and of millionths of a degree. Years are smaller, and times larger. */
+    private static final Range<Double> PROJECTED = Range.closed(1e4, 2e8);
+
+    private static final int MAX_SHAPES = 1000;
+
+    /** What the names of an object's members tell, which is the same for many objects. */
+    private record Shape(Map<Field, List<Columns.Place>> places, boolean idLikeName) {}
+
     private final List<Map<Field, String>> namings;
+    private final Map<List<String>, Shape> shapes = new HashMap<>();
 
     Likeness(Map<Field, String> chosen) {
         namings = List.of(chosen, Map.of());
@@ -37,15 +50,17 @@ final class Likeness {
 
     /** Under the chosen name or a usual one. */
     boolean hasId(JsonRecord record) {
-        return values(Field.ID, record).findAny().isPresent();
+        for (Columns.Place place : places(Field.ID, record)) {
+            if (place.value(record) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Also under a name such as {@code station_id}. */
     boolean mayHaveId(JsonRecord record) {
-        return hasId(record)
-                || record.names.stream()
-                        .anyMatch(name -> (name.endsWith("d") || name.endsWith("D"))
-                                && ID_NAME.matcher(name).matches());
+        return shape(record).idLikeName || hasId(record);
     }
 
     /** Good or bad, under the chosen names or usual ones. What only describes such a column is none. */
@@ -73,7 +88,19 @@ final class Likeness {
                         && fractions.stream().anyMatch(number -> Math.abs(number) > 1));
     }
 
-    /** The same inside an item at this position, where fractions are mostly prices and ratings. */
+    /** Whether it holds, at any depth, two numbers side by side that could be a position in another system. */
+    static boolean mayBeProjected(JsonValue value) {
+        return value.children().stream()
+                                .map(child -> child.isScalar()
+                                        ? Doubles.tryParse(child.text().replace(',', '.'))
+                                        : null)
+                                .filter(number -> number != null && PROJECTED.contains(Math.abs(number)))
+                                .count()
+                        >= 2
+                || value.children().stream().anyMatch(Likeness::mayBeProjected);
+    }
+
+    /** As {@link #mayHavePosition}, inside an item at this position, where fractions are mostly prices and ratings. */
     boolean mayHavePositionNear(JsonRecord record, double lat, double lon) {
         List<Double> fractions = fractions(record);
         for (int i = 0; i < fractions.size(); i++) {
@@ -89,7 +116,9 @@ final class Likeness {
     }
 
     private boolean hasNamedPosition(JsonRecord record) {
-        return hasPosition(record) || (hasNumber(record, LAT_NAME) && hasNumber(record, LON_NAME));
+        return hasPosition(record)
+                || record.names.contains("geohash")
+                || (hasNumber(record, LAT_NAME) && hasNumber(record, LON_NAME));
     }
 
     private static boolean hasNumber(JsonRecord record, Pattern name) {
@@ -120,8 +149,25 @@ final class Likeness {
     }
 
     private Stream<JsonValue> values(Field field, JsonRecord record) {
-        return namings.stream()
-                .flatMap(naming -> Columns.find(field, record.names, naming).stream())
-                .flatMap(place -> Stream.ofNullable(place.value(record)));
+        return places(field, record).stream().flatMap(place -> Stream.ofNullable(place.value(record)));
+    }
+
+    private List<Columns.Place> places(Field field, JsonRecord record) {
+        return shape(record)
+                .places
+                .computeIfAbsent(
+                        field,
+                        _ -> namings.stream()
+                                .flatMap(naming -> Columns.find(field, record.names, naming).stream())
+                                .toList());
+    }
+
+    private Shape shape(JsonRecord record) {
+        if (shapes.size() == MAX_SHAPES) {
+            shapes.clear();
+        }
+        return shapes.computeIfAbsent(
+                List.copyOf(record.names),
+                names -> new Shape(new EnumMap<>(Field.class), names.stream().anyMatch(ID_NAME.asMatchPredicate())));
     }
 }

@@ -104,7 +104,7 @@ record Position(String lat, String lon) {
         if (parts != null && parts.children().size() == 1) {
             JsonValue only = parts.children().getFirst();
             JsonValue crs = only.get("crs");
-            if (crs != null && Crs.isForeign("crs", crs)) {
+            if (crs != null && new Crs().isForeign("crs", crs)) {
                 throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
             }
             return of(column, only);

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +43,10 @@ final class Rows {
     /** The options' columns. A layer that is given rules out a layer column that is not asked for. */
     final Map<Field, String> chosen = new EnumMap<>(Field.class);
 
+    final FieldColumns fieldColumns;
+
     private final Overrides overrides;
-    private final FieldColumns fieldColumns;
+    private final Crs crs = new Crs();
     private final Sides sides = new Sides();
     private final List<Row> held = new ArrayList<>();
     private final Report report;
@@ -94,7 +95,7 @@ final class Rows {
     void checkCrs(long line, String name, JsonValue value) {
         if (value.name.equals("transform") && value.get("scale") != null && value.get("translate") != null) {
             throw new BadFileException("line " + line + ": positions are on a grid, as in TopoJSON; " + Crs.CONVERT);
-        } else if (!overrides.assumeWgs84() && Crs.isForeign(name, value)) {
+        } else if (!overrides.assumeWgs84() && crs.isForeign(name, value)) {
             throw new BadFileException("line " + line + ": " + Columns.quote(name) + Crs.FOREIGN + Crs.OVERRIDE);
         }
     }
@@ -127,32 +128,31 @@ final class Rows {
 
     /** For a system of coordinates or a side, also in the members of objects and of the position. */
     private void checkUnused(long line, Columns columns, List<String> cells, double lat, double lon) {
-        BiConsumer<String, JsonValue> check = (name, value) -> {
-            checkCrs(line, name, value);
-            if (value.isScalar() && !overrides.settlesSigns() && !name.equals("layer")) {
-                sides.add(line, name, value.text(), lat, lon);
-            }
-        };
+        int latColumn = columns.indexOf(Field.LAT);
+        int lonColumn = columns.indexOf(Field.LON);
+        int between = Math.abs(latColumn - lonColumn) == 2 && !(cells instanceof JsonRecord)
+                ? (latColumn + lonColumn) / 2
+                : -1;
         for (int column : columns.rest) {
             JsonValue value = new Columns.Place(column, "").value(cells);
-            String name = columns.names.get(column);
-            Columns.Place first = columns.place(name);
             if (value != null) {
-                // Columns of one name, or of none, are told apart by their numbers.
-                forEachMember(
-                        first != null && first.column() == column ? name : Integer.toString(column + 1), value, check);
+                checkUnused(line, columns.label(column), column == between, value, lat, lon);
             }
         }
         JsonValue position = columns.value(Field.POSITION, cells);
         if (position != null && (position.isObject() || position.text().startsWith("{"))) {
-            forEachMember(columns.name(Field.POSITION), position.parsed(), check);
+            checkUnused(line, columns.name(Field.POSITION), false, position.parsed(), lat, lon);
         }
     }
 
-    private static void forEachMember(String name, JsonValue value, BiConsumer<String, JsonValue> action) {
-        action.accept(name, value);
+    private void checkUnused(long line, String name, boolean between, JsonValue value, double lat, double lon) {
+        checkCrs(line, name, value);
         if (value.isObject()) {
-            value.children().forEach(member -> forEachMember(name + "." + member.name, member, action));
+            for (JsonValue member : value.children()) {
+                checkUnused(line, name + "." + member.name, false, member, lat, lon);
+            }
+        } else if (value.isScalar() && !overrides.settlesSigns() && !name.equals("layer")) {
+            sides.add(line, name, between, value.text(), lat, lon);
         }
     }
 
@@ -176,10 +176,14 @@ final class Rows {
 
     /** After the last row. */
     void finish() {
+        requireFieldColumns();
+        release();
+    }
+
+    void requireFieldColumns() {
         if (good > 0) {
             fieldColumns.requireSeen();
         }
-        release();
     }
 
     void reject(long line, String why) {
@@ -267,8 +271,8 @@ final class Rows {
         }
         for (String column : overrides.sideColumns()) {
             columns.require("--side-column", column);
-            degrees = Sides.apply(
-                    field, degrees, requireNonNull(columns.place(column)).text(cells));
+            Columns.Place place = requireNonNull(columns.place(column));
+            degrees = Sides.apply(field, degrees, place.name(columns.names), place.text(cells));
         }
         return degrees;
     }

@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -10,11 +11,14 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /** Reads CSV and TSV. */
 final class TableReader {
+    private static final Set<String> EXPORTED = Set.of("layer", "id", "value", "fields");
+
     private TableReader() {}
 
     /** @param start the first part of what {@code text} gives */
@@ -58,10 +62,15 @@ final class TableReader {
                 pastTitle = pastTitle || line > header.line() || columns.hasPosition(cells);
                 if (!pastTitle) {
                     Overrides overrides = rows.options.overrides();
-                    if (!overrides.settlesSigns() && cells.stream().anyMatch(Crs::isMentioned)) {
+                    if (!overrides.settlesSigns() && new Crs().isInTitle(String.join(" ", cells))) {
                         throw new BadFileException("line " + line + ": the title" + Crs.FOREIGN + Crs.OVERRIDE);
                     }
                     rows.note("title", () -> "the text at line " + line + " is taken for a title");
+                } else if (!rows.options.verbatim() && holdsRows(cells, columns, header.separator())) {
+                    rows.reject(
+                            line,
+                            "a quote opens here and closes on a later line, and those lines are rows by themselves;"
+                                    + " double the quotes that are text, or give --verbatim if it is one cell");
                 } else if (fits(line, cells, columns, rows, () -> !records.hasNext() && ending.isMidLine())) {
                     Row row = rows.toRow(
                             line,
@@ -113,6 +122,21 @@ final class TableReader {
             rows.note("short", () -> "line " + line + " ends early; the cells missing from such rows count as empty");
         }
         return true;
+    }
+
+    /** Whether two stray quotes may have made one row of several. An export's cells may hold any text. */
+    private static boolean holdsRows(List<String> cells, Columns columns, char separator) {
+        for (int column = 0; column < Math.min(cells.size(), columns.names.size()); column++) {
+            if (cells.get(column).indexOf('\n') >= 0 && !EXPORTED.contains(columns.names.get(column))) {
+                return String.join(String.valueOf(separator), cells)
+                                .lines()
+                                .filter(line ->
+                                        columns.isRow(Splitter.on(separator).splitToList(line)))
+                                .count()
+                        > 1;
+            }
+        }
+        return false;
     }
 
     /** Whether a short row would have a position as well if some of its missing cells came before that. */

@@ -1,8 +1,11 @@
 package dev.meander.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +113,23 @@ class FieldColumnsTest {
         assertThatThrownBy(() -> Reading.with("a", text, "--field-column=f.g"))
                 .isInstanceOf(BadFileException.class)
                 .hasMessageContaining("--field-column \"f.g\"");
+    }
+
+    @Test
+    void aMissingMemberIsFoundBeforehandAndOneThatIsThereEndsTheSearch() {
+        byte[] file =
+                "{\"id\":\"a\",\"lat\":1,\"lon\":2,\"f\":null}\n".repeat(50_000).getBytes(UTF_8);
+        assertThatThrownBy(
+                        () -> ItemReader.requireFieldColumns("a.jsonl", new ByteArrayInputStream(file), wanting("g")))
+                .hasMessageContaining("--field-column \"g\"");
+
+        ByteArrayInputStream bytes = new ByteArrayInputStream(file);
+        ItemReader.requireFieldColumns("a.jsonl", bytes, wanting("f"));
+        assertThat(bytes.available()).isGreaterThan(file.length / 2);
+    }
+
+    private static ReadOptions wanting(String column) {
+        return new ReadOptions(null, UTF_8, null, Map.of(), false, false, List.of(column), Overrides.NONE);
     }
 
     @Test

@@ -38,6 +38,18 @@ class GuessedPositionsTest {
                 "id,lat,lon,Datum\na,1,2,Potsdam\n",
                 "id,lat,lon,sistema\na,1,2,ED50\n",
                 "id,lat,lon,source\na,1,2,NAD27 CONUS\n",
+                "id,lat,lon,LatLongDatum\na,1,2,Tokyo\n",
+                "id,lat,lon,coord_datum_cd\na,1,2,OLDHI\n",
+                "id,lat,lon,HorizontalCoordinateReferenceSystemDatumName\na,1,2,Old Hawaiian\n",
+                "id,lat,lon,Sistema de referencia\na,1,2,Campo Inchauspe\n",
+                "# Datum: Tokyo\nid,lat,lon\na,1,2\n",
+                "id,lat,-lon\na,1,2\n",
+                "id,lat,c,lon,d\na,1,ю.ш.,2,в.д.\n",
+                "id,s1,lat,s2,lon\na,-1,1,-1,2\n",
+                "id,lat,lon,is_west\na,1,2,true\n",
+                "id,lat,lon,is_west\na,1,2,1\n",
+                "id,lat,lon,kierunek\na,1,2,zachód\n",
+                "id,lat,lon,lon_hemi\na,1,2,V\n",
                 "id,lat,lon,SRID\na,1,2,4230\n",
                 "id,lat,lon,unit\na,1,2,radians\n",
                 "{`id`:`a`,`lat`:1,`lon`:2,`crs`:`EPSG:4230`}",
@@ -76,7 +88,7 @@ class GuessedPositionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lon_w", "LongitudeWest", "lng_gcj02", "lon_dms"})
+    @ValueSource(strings = {"lon_w", "LongitudeWest", "lng_gcj02", "lon_dms", "West Longitude", "lon oeste"})
     void aChosenColumnsNameCountsToo(String name) {
         assertThatThrownBy(() -> read("id,lat," + name + "\na,1,2\n", "--lon-column=" + name))
                 .hasMessageContaining(name);
@@ -96,6 +108,9 @@ class GuessedPositionsTest {
                 "id,lat,p,lon,q\na,1,Norte,2,Este\nb,3,Sur,4,Oeste\n",
                 "id,lat,,lon,\na,1,,2,\nb,3,s,4,w\n",
                 "id,lat,lon,h\na,1,2,North East\nb,3,4,South West\n",
+                "id,lat_sign,lat,lon_sign,lon\na,+,1,+,2\nb,-,3,-,4\n",
+                "id,lat,lon,sign of lat,sign of lon\na,1,2,1,1\nb,3,4,-1,-1\n",
+                "id,lat,lon,p,q\na,1,2,Northern Hemisphere,East (E)\nb,3,4,Southern Hemisphere,West (W)\n",
                 "id,lat,lon,hemispheres\na,1,2,NE\nb,3,4,SW\n",
                 "{`id`:`a`,`lat`:1,`lon`:2,`gps`:{`p`:`north`,`q`:`east`}}\n{`id`:`b`,`lat`:3,`lon`:4,`gps`:{`p`:`south`,`q`:`west`}}"
             })
@@ -126,6 +141,13 @@ class GuessedPositionsTest {
         "wind,W N E S",
         "country,SE SE SE SE",
         "side,N N N N",
+        "note,- - - -",
+        "flat_ref,A B C D",
+        "crs_code,KGX EUS PAD VIC",
+        "Installationsdatum,1.2.2024 unbekannt 2024 -",
+        "call_sign,KQED WNYC KEXP WBEZ",
+        "vertical_datum,NAVD88 NGVD29 NAVD88 NAVD88",
+        "geodeticDatum,WGS84 unknown NA WGS84",
         "crs,KGX EUS PAD VIC",
         "Datum,1.2.2024 2024-02-01 - Mai_3.4.",
         "datum,WGS84 EPSG:4326 WGS_1984 CRS84"
@@ -134,6 +156,47 @@ class GuessedPositionsTest {
         assertThat(read("id,lat,lon," + name + "\na,1,2," + cells.replace(" ", "\na,1,2,") + "\n")
                         .cleanIds())
                 .hasSize(4);
+    }
+
+    @Test
+    void signsUnderAnyNameStopTheImportAndAreNotAppliedToAGuessedAxis() {
+        String text = "id,lat,lon,vz\na,1,2,-\nb,3,4,+\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("--side-column \"vz\"");
+        assertThat(read(text, "--side-column=vz").bad).hasSize(2).allMatch(why -> why.contains("lat_sign"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,lat,lon,accesible\na,40.4,-3.7,S\nb,40.5,-3.6,N\n",
+                "id,lat,lon,ativo\na,2.8,-60.6,S\nb,-3.1,-60,N\n",
+                "id,region,lat,lon\na,South West,50.7,-3.5\nb,North East,54.9,-1.6\n"
+            })
+    void numbersWithSignsOfTheirOwnShowThatAColumnIsNotOfSides(String text) {
+        assertThat(read(text).cleanIds()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,lat,lon,lat_side\na,34.6,-58.4,S\n",
+                "id,lat,lon,is_west\na,1,2,Y\nb,1,2,N\n",
+                "id,lat,half,lon\na,34.6,S,-58.4\n",
+                "id,lat,lon,half\na,-34.6,-58.4,S\nb,34.6,58.4,S\n"
+            })
+    void butNotIfItIsTiedToThemOrAgreesWithThem(String text) {
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("--side-column");
+    }
+
+    @Test
+    void twoStrayQuotesDoNotSwallowRows() {
+        String rows = "\na,`Big,1.5,2.5\nb,x,1.6,2.6\nc,6`,1.7,2.7\n";
+        assertThat(read("id,name,lat,lon" + rows).bad)
+                .singleElement()
+                .asString()
+                .contains("--verbatim");
+        assertThat(read("id,value,lat,lon" + rows).cleanIds()).containsExactly("a");
+        assertThat(read("id,name,lat,lon\na,`two\nlines`,1,2\n").cleanIds()).containsExactly("a");
     }
 
     @Test
