@@ -82,3 +82,18 @@ What is dropped is the *speaking* of a version. Reading what it saved and applyi
 0.5.0, so no link opens, and one of 0.4.0 takes up version 2 at the first message, as it would at a switch.
 
 It took out 162 lines of the product and 159 of tests, before the branches in drops, expiry and recovery. Some scenarios had run at version 1 only because a witness hides the loss of an older rule. They now strip the witnesses from the messages.
+
+## From the real releases to 0.5.0
+
+Four servers of 0.4.0 were rolled to c0491723, back, and forwards again, then switched, and two were restarted. Two runs of `meander check --join` loaded them throughout, each at about 170 calls a second: one with the client and gateway of 0.4.0, and one with the new ones.
+At each stage both gateways were also tried with times to live, a drop and conditional writes.
+
+| Run | Result |
+|---|---|
+| An earlier build, at 300 calls a second for each load, with all JVMs on three busy cores | 9 of 160,000 calls failed: five writes timed out at 3 s, and four large reads were refused as overloaded. Servers took 8 to 25 s to start. |
+| c0491723, with the JVMs' optimising compiler off | None of 100,064 calls failed. The old client's record kept every promise. |
+
+The new client's record kept them too, but for its searches with conditions before the switch, which were left out. A server of 0.4.0 compares an unquoted value only with the type that it looks like, and the new judge expects it to match a text too.
+
+Three servers of each old release were killed amid six writers and, from 0.3.0 on, just after a drop was sent. So were servers of 0.4.0 that still ran at version 1. The new build opened all four clusters with every acknowledged write, and left the layer whole or empty.
+They were still whole after `upgrade` and another kill. The backups of 0.3.0 and 0.4.0 restored exactly.
