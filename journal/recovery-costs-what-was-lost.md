@@ -39,7 +39,7 @@ Twelve servers with 640 MB each and a gateway shared three cores, on a machine w
 | This | 1 million | 69,478 | 24.0 s | 6.6 s | 20 of 297 |
 | This | 10 million | 49,974 | 33.7 s | 17.0 s | 4 of 775 |
 
-The shares of refused puts, 6.7% and 0.5%, are those of the lost ground. About 16 s of each run are the survey and the wait for servers that may be cut off. Every item was there afterwards. A run of 0.4.0 with 10 million was stopped during its import, when it outgrew the disk space that was set aside for it.
+The shares of refused puts, 6.7% and 0.5%, are those of the lost ground. About 16 s of each run are the survey and the wait for servers that may be cut off. Every item was there afterwards. A run of 0.4.0 with 10 million was stopped before it had finished, when it outgrew the disk space that was set aside for it.
 
 What still grows with the cluster is one read of the homes, spread over their servers, and three small calls to each ground range, eight at a time. A straight line through the two points gives 137 s for 100 million items on these three cores.
 The goal of two minutes at that size has not been measured. With more than three cores, the next things to try are more calls at a time, and claiming only the ground that is to be changed.
