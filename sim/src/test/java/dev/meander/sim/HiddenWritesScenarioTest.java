@@ -154,6 +154,94 @@ class HiddenWritesScenarioTest {
         assertThat(restored.host().confirmed()).isFalse();
     }
 
+    /** The other peers run on, so this is no loss of power of the site. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aThirdThatStoppedWithTheTwoMayLackTheWriteToo(boolean setBack) {
+        beginOnOneSetOfServers(12);
+        long syncNanos = third.drive.syncNanos;
+        third.drive.syncNanos = setBack ? syncNanos : 900 * MILLIS;
+        Runnable heal = cutOff(List.of(restored, partner, third));
+        DiskImage copy = restored.drive.image.copy();
+        DiskImage copyOfThird = third.drive.image.copy();
+        write(300 * MILLIS);
+        third.stop(true);
+        third.drive.syncNanos = syncNanos;
+        if (setBack) {
+            third.restore(copyOfThird);
+        }
+        assertWaitsOn(copy, heal);
+    }
+
+    /** A zone has lost power long before the rest, so no majority of the peers saw the server to its end. */
+    @Test
+    void aPairThatOutlastsAGradualLossOfPowerIsWaitedFor() {
+        beginOnOneSetOfServers(12);
+        zoneOf(third).forEach(machine -> machine.stop(true));
+        write(8 * SECONDS);
+        stage.cluster.running().stream()
+                .filter(machine -> machine != restored && machine != partner)
+                .forEach(machine -> machine.stop(true));
+        write(3 * SECONDS);
+        DiskImage copy = restored.drive.image.copy();
+        saved.clear();
+        write(SECONDS);
+        assertWaitsOn(copy, () -> {});
+    }
+
+    /** It makes their quorum, and loses power as soon as it has acknowledged their report, or much later. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 4})
+    void theOnlyRecorderKeepsAReportThroughItsLossOfPower(long seconds) {
+        beginOnOneSetOfServers(5);
+        Machine recorder = stage.cluster.machines.stream()
+                .filter(machine -> !List.of(restored, partner, third).contains(machine))
+                .findFirst()
+                .orElseThrow();
+        Runnable heal = cutOff(List.of(restored, partner, recorder));
+        world.runFor(8 * SECONDS);
+        for (int tries = 0; saved.isEmpty() && tries < 200; tries++) {
+            write(20 * MILLIS);
+        }
+        write(seconds * SECONDS);
+        recorder.stop(true);
+        DiskImage copy = restored.drive.image.copy();
+        saved.clear();
+        write(3 * SECONDS);
+        assertWaitsOn(copy, heal);
+    }
+
+    private void beginOnOneSetOfServers(int servers) {
+        begin(1, servers, true);
+        stage.place(GROUND, List.of(restored, partner, third));
+        leadAll(partner);
+        world.runFor(5 * SECONDS);
+    }
+
+    /** The two lose power, and all but the partner return. */
+    private void assertWaitsOn(DiskImage copy, Runnable heal) {
+        assertThat(saved).isNotEmpty();
+        List.of(restored, partner).forEach(machine -> machine.stop(true));
+        restored.restore(copy);
+        stage.cluster.network.resetLinks(1);
+        heal.run();
+        world.runFor(5 * SECONDS);
+        stage.cluster.machines.stream()
+                .filter(machine -> !machine.up() && machine != partner)
+                .forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    private Runnable cutOff(List<Machine> inside) {
+        return stage.cluster.network.separate(
+                inside.stream().map(machine -> machine.computer).toList(),
+                stage.cluster.machines.stream()
+                        .filter(machine -> !inside.contains(machine))
+                        .map(machine -> machine.computer)
+                        .toList());
+    }
+
     private void begin(long seed, int servers, boolean followersRead) {
         stage = new Stage(
                 seed,

@@ -80,11 +80,21 @@ class OutageScenarioTest {
         assertServesWithout(List.of(zone(2).get(1)));
     }
 
+    /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
     @ParameterizedTest
-    @CsvSource({"1, 3", "2, 5", "3, 8", "4, 9"})
-    void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int dead) {
+    @CsvSource({"1, 3, true", "2, 5, false", "3, 8, true", "4, 9, true"})
+    void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int dead, boolean needsVouch) {
         start(seed, 12);
         Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
+        if (needsVouch) {
+            writing = false;
+            stage.cluster.machines.stream()
+                    .filter(machine -> machine != stage.cluster.machines.get(dead))
+                    .forEach(Machine::start);
+            stage.world.runFor(10 * SECONDS);
+            assertThat(stage.cluster.running()).anyMatch(machine -> !machine.host().confirmed());
+            Vouches.giveToAll(stage.cluster);
+        }
         assertServesWithout(List.of(stage.cluster.machines.get(dead)));
     }
 

@@ -13,6 +13,7 @@ import dev.meander.wire.DiskProgress;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
+import dev.meander.wire.PairReport;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RemnantRecords;
 import dev.meander.wire.ReplicaRecord;
@@ -49,10 +50,12 @@ public record SavedState(
         long causalNanos = 0;
         List<NodeRecord.Sighting> sightings = new ArrayList<>();
         List<DiskProgress> hearsay = new ArrayList<>();
+        List<PairReport> pairReports = new ArrayList<>();
         for (byte[] bytes : recovered.batches()) {
             LogBatch batch = Protos.parse(LogBatch.parser(), bytes);
             sightings.addAll(batch.getSightingsList());
             hearsay.addAll(batch.getHearsayList());
+            pairReports.addAll(batch.getPairReportsList());
             version = Math.max(version, batch.getVersion());
             causalNanos = Math.max(causalNanos, batch.getCausalNanos());
             history = batch.hasHistory() ? batch.getHistory() : history;
@@ -112,6 +115,7 @@ public record SavedState(
                 .setCausalNanos(Math.max(causalNanos, node.getCausalNanos()))
                 .addAllSightings(sightings)
                 .addAllHearsay(hearsay)
+                .addAllPairReports(pairReports)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
                 .build();
         return new SavedState(node, servers, replicas, removed, pendingRecords, remnants);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * What the whole cluster has told a starting server, none of it proof against its disk. It decides whether a write that
@@ -61,22 +62,34 @@ final class Answers {
         return server.getState() == Server.State.REPLACED || server.getState() == Server.State.GONE;
     }
 
-    /** Whether each write to this ground range is known to a server that answers, unless this server was one of a pair. */
-    boolean speakFor(Members ground) {
+    /**
+     * Whether each write to this ground range is known to a server that answers, unless this server was one of a pair.
+     *
+     * @param suspect peers that stopped when this server did. One may not have synced what it had applied, or may be an old
+     *     copy too, so it cannot speak for a range that it shares with this server and a silent one.
+     * @param parted whether a silent voter had parted from this server, so that the three cannot have gone on together
+     */
+    boolean speakFor(Members ground, Set<Long> suspect, LongPredicate parted) {
         List<Long> others = DiskPeers.votersOf(ground)
                 .distinct()
                 .filter(node -> node != self)
                 .toList();
-        long answering = others.stream().filter(this::answers).count();
-        return answering > 0 && answering >= others.size() - 1;
+        List<Long> silent = others.stream().filter(node -> !answers(node)).toList();
+        boolean own = DiskPeers.votersOf(ground).anyMatch(node -> node == self);
+        boolean inDoubt = own && !silent.stream().allMatch(parted::test);
+        return silent.size() <= 1
+                && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
     }
 
-    /** Whether this server and a silent one were a pair, and may have gone on after the last report of that. */
-    boolean showOpenPair() {
+    /**
+     * Whether this server and a silent one were a pair, and may have gone on after the last report of that. If its peers
+     * {@code lostPower} with it, a report counts only if some recorder outlived it.
+     */
+    boolean showOpenPair(boolean lostPower) {
         return reports.keySet().stream()
                 .filter(sender -> !answers(sender))
                 .map(this::lastOf)
-                .anyMatch(report -> isOutlived(report)
+                .anyMatch(report -> (!lostPower || isOutlived(report))
                         && report.getPeersList().stream()
                                 .anyMatch(peer ->
                                         peer.getPartner() && !answers(peer.getNode()) && !hasEnded(report, peer)));

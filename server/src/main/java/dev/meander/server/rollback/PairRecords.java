@@ -1,17 +1,25 @@
 package dev.meander.server.rollback;
 
 import static dev.meander.server.rollback.RollbackDetector.BEAT_TICKS;
+import static java.util.stream.Collectors.toSet;
 
+import dev.meander.wire.LogBatch;
 import dev.meander.wire.PairReport;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 
-/** The last {@link PairReporter pair report} of each server that has sent this one any. */
+/**
+ * The last {@link PairReporter pair report} of each server that has sent this one any. A report that names a new partner is
+ * logged before it is acknowledged. The others wait for a checkpoint, since losing one only keeps a pair in force.
+ */
 final class PairRecords {
     /** Of two reports of one server, the later is the greater. */
     static final Comparator<PairReport> BY_AGE =
@@ -27,10 +35,13 @@ final class PairRecords {
     /** When the reports with partners came, of those that have come since this server started and are not yet outlived. */
     private final Map<Long, Long> heardTicks = new HashMap<>();
 
+    /** The senders whose last report names a partner that the disk may not have. */
+    private final Set<Long> unsynced = new TreeSet<>();
+
     private long ticks;
 
     PairRecords(List<PairReport> saved) {
-        saved.forEach(report -> bySender.put(report.getNode(), report));
+        saved.forEach(report -> bySender.merge(report.getNode(), report, BinaryOperator.maxBy(BY_AGE)));
     }
 
     /** Returns whether there is more to save. */
@@ -40,12 +51,39 @@ final class PairRecords {
             return false;
         }
         bySender.put(report.getNode(), report);
-        if (report.getPeersList().stream().anyMatch(PairReport.Peer::getPartner)) {
+        Set<Long> partners = partnersIn(report);
+        Set<Long> before = known != null && known.getBoot() == report.getBoot() ? partnersIn(known) : Set.of();
+        if (!before.containsAll(partners)) {
+            unsynced.add(report.getNode());
+        }
+        if (!partners.isEmpty()) {
             heardTicks.put(report.getNode(), ticks);
         } else {
             heardTicks.remove(report.getNode());
         }
         return true;
+    }
+
+    private static Set<Long> partnersIn(PairReport report) {
+        return report.getPeersList().stream()
+                .filter(PairReport.Peer::getPartner)
+                .map(PairReport.Peer::getNode)
+                .collect(toSet());
+    }
+
+    boolean awaitsSync(long sender) {
+        return unsynced.contains(sender);
+    }
+
+    void logWith(LogBatch.Builder batch) {
+        unsynced.forEach(sender -> batch.addPairReports(bySender.get(sender)));
+    }
+
+    /** A batch that was logged after this report came has been synced. */
+    void synced(PairReport report) {
+        if (report.equals(bySender.get(report.getNode()))) {
+            unsynced.remove(report.getNode());
+        }
     }
 
     /** Returns whether there is more to save. */
@@ -79,6 +117,7 @@ final class PairRecords {
 
     Collection<PairReport> without(LongPredicate gone) {
         bySender.keySet().removeIf(gone::test);
+        unsynced.removeIf(gone::test);
         return bySender.values();
     }
 }

@@ -3,6 +3,7 @@ package dev.meander.server.rollback;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
@@ -452,9 +453,7 @@ public final class RollbackDetector {
         }
         hear(batch.getHearsayList());
         if (batch.hasPairReport()) {
-            changed |= records.record(batch.getPairReport());
-            owner.batchTo(from, true)
-                    .setPairReportHeard(batch.getBoot() + batch.getPairReport().getSerial());
+            record(batch.getPairReport());
         }
         if (batch.getPairReportHeard() != 0) {
             reporter.acknowledged(from, batch.getPairReportHeard() - boot);
@@ -467,6 +466,21 @@ public final class RollbackDetector {
         }
         beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
         return true;
+    }
+
+    /** A disk that cannot log the report does not acknowledge it. The sender repeats it. */
+    private void record(PairReport report) {
+        changed |= records.record(report);
+        Runnable acknowledge =
+                () -> owner.batchTo(report.getNode(), true).setPairReportHeard(report.getBoot() + report.getSerial());
+        if (!records.awaitsSync(report.getNode())) {
+            acknowledge.run();
+        } else if (confirmed()) {
+            owner.log(history, () -> {
+                records.synced(report);
+                acknowledge.run();
+            });
+        }
     }
 
     private void provedOldBy(long node) {
@@ -591,7 +605,7 @@ public final class RollbackDetector {
         }
         boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
-                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(current))))) {
+                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers))))) {
             boolean lostWithOthers = lostClock && (peers.all().isEmpty() || !Collections.disjoint(required, starting));
             if ((!firstHand && !unheard.isEmpty()) || lostWithOthers) {
                 withoutContinuity.run();
@@ -631,14 +645,19 @@ public final class RollbackDetector {
     }
 
     /** Whether any write that this disk lacks would be known to one of the servers that have answered. */
-    private boolean clusterRulesOutLaterWrites(List<Testimony> current) {
+    private boolean clusterRulesOutLaterWrites(DiskPeers peers) {
         Answers answers = new Answers(self, testimonies);
-        boolean lostPower = !current.isEmpty() && current.stream().allMatch(RollbackDetector::stoppedWithIt);
-        paired = answers.showOpenPair();
+        Map<Long, Testimony> ofPeers = Maps.filterKeys(testimonies, peers.all()::contains);
+        Set<Long> stopped = Set.copyOf(
+                Maps.filterValues(ofPeers, testimony -> isCurrent(testimony, savedLagBeats) && stoppedWithIt(testimony))
+                        .keySet());
+        boolean lostPower = !stopped.isEmpty() && stopped.size() == ofPeers.size();
+        Set<Long> suspect = 2 * stopped.size() > ofPeers.size() ? Set.of() : stopped;
+        paired = answers.showOpenPair(lostPower);
         return hasPairReports()
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
-                && (lostPower || owner.holdsForAllGround(answers::speakFor));
+                && (lostPower || owner.holdsForAllGround(ground -> answers.speakFor(ground, suspect, node -> hadPartedFrom(List.of(node)))));
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {
@@ -716,6 +735,7 @@ public final class RollbackDetector {
     public void addSightings(LogBatch.Builder batch) {
         sightings.logWith(batch);
         hearsay.logWith(batch, sightings);
+        records.logWith(batch);
         changed |= batch.getHearsayCount() > 0;
     }
 

@@ -46,8 +46,9 @@
  *   <li>Every write is acknowledged by a ground leader. It does so only once all its voters have the entry, or once a
  *       <em>pair report</em> is <em>recorded</em> that names a voter which has it, its <em>partner</em> ({@code
  *       range.PairGate}, {@link dev.meander.server.rollback.PairReporter}).
- *   <li>A report is recorded once a quorum has it ({@link dev.meander.server.rollback.Recorders}). It is renewed each beat
- *       while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its partings.
+ *   <li>A report is recorded once a quorum has synced it ({@link dev.meander.server.rollback.Recorders}). It is renewed
+ *       each beat while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its
+ *       partings.
  *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
  *       confirmed if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
  *       most one that is silent, and (c) no report still pairs it with a silent server.
@@ -60,9 +61,12 @@
  * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
  * log, and no leader is elected without the entry.
  *
- * <p>Servers that lose power keep only what they had saved. If no recorder outlived a report, the report does not count
- * for (c), and if every current sighting is from a peer that stopped with this server, (b) is not needed. Otherwise
- * every gradual loss of power would need an operator.
+ * <p>A voter counts as having an entry once it has applied it, which may be before its sync. So in this server's own
+ * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server.
+ *
+ * <p>A loss of power must not need an operator, and is the limit below. So if most of the peers that answer stopped with
+ * this server, the third voter counts all the same. If they all did, (b) is not needed, and a report counts for (c) only
+ * if some recorder outlived it.
  *
  * <h2>Several old copies</h2>
  *

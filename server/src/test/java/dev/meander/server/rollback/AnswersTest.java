@@ -77,6 +77,7 @@ class AnswersTest {
     @Test
     void aPairThatNoRecorderOutlivedStoppedWithThem() {
         hold(5, pair(3));
+        assertThat(new Answers(SELF, testimonies).showOpenPair(false)).isTrue();
         assertThat(showOpenPair()).isFalse();
         hold(6, pair(2).setOutlived(true));
         assertThat(showOpenPair()).isTrue();
@@ -96,7 +97,7 @@ class AnswersTest {
     }
 
     private boolean showOpenPair() {
-        return new Answers(SELF, testimonies).showOpenPair();
+        return new Answers(SELF, testimonies).showOpenPair(true);
     }
 
     private boolean includeEveryReport(long... holders) {
