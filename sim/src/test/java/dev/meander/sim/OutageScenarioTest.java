@@ -92,7 +92,8 @@ class OutageScenarioTest {
                     .filter(machine -> machine != stage.cluster.machines.get(dead))
                     .forEach(Machine::start);
             stage.world.runFor(10 * SECONDS);
-            assertThat(stage.cluster.running()).anyMatch(machine -> !machine.host().confirmed());
+            assertThat(stage.cluster.running())
+                    .anyMatch(machine -> !machine.host().confirmed());
             Vouches.giveToAll(stage.cluster);
         }
         assertServesWithout(List.of(stage.cluster.machines.get(dead)));

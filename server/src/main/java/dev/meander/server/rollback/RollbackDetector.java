@@ -657,7 +657,9 @@ public final class RollbackDetector {
         return hasPairReports()
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
-                && (lostPower || owner.holdsForAllGround(ground -> answers.speakFor(ground, suspect, node -> hadPartedFrom(List.of(node)))));
+                && (lostPower
+                        || owner.holdsForAllGround(
+                                ground -> answers.speakFor(ground, suspect, node -> hadPartedFrom(List.of(node)))));
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {
