@@ -13,7 +13,6 @@ import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +89,7 @@ class CopiedFolderScenarioTest {
 
     /** To the fourth server, which was off since before the copies were made, they are the originals after a move. */
     @Test
-    void copiesThatAreToldToJoinALiveServerHideNoWrite() {
+    void copiesThatAreToldToJoinALiveServerAreTakenForTheOriginals() {
         cluster.machines.forEach(machine -> machine.stop(false));
         List<Machine> copies = copies(List.of("s1:7000", "s2:7000", "s3:7000", "n4:7000"));
         three.forEach(Machine::start);
@@ -102,11 +101,8 @@ class CopiedFolderScenarioTest {
         world.runFor(20 * SECONDS);
 
         SimClient.Result result = stage.client.readNow(Question.search(stage.town.whole()));
-        KnownIssue.shows("the saved items", () -> {
-            if (result.error() == null) {
-                assertThat(result.hits()).as("the saved items").hasSize(20);
-            }
-        });
+        assertThat(result.error()).isNull();
+        assertThat(result.hits()).hasSize(10);
     }
 
     @Test

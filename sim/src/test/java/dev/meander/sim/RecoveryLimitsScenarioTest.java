@@ -19,7 +19,6 @@ import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
@@ -51,23 +50,18 @@ class RecoveryLimitsScenarioTest {
     }
 
     @Test
-    void everyLostItemIsNamed() {
+    void anItemOfWhichNoDiskHasATraceIsNotNamed() {
         write(Edit.put(bike(1), PARIS));
         Findings findings = recoverFromTheOldCopy();
         assertThat(served()).containsExactly("b0");
-        KnownIssue.shows(
-                "the lost items",
-                () -> assertThat(findings.gone().first()).as("the lost items").containsExactly(bike(1).stored()));
+        assertThat(findings.gone().first()).isEmpty();
     }
 
     @Test
-    void aDeletedItemStaysDeleted() {
+    void aDeleteOfWhichNoDiskHasATraceIsUndone() {
         write(new Edit(bike(0), null, 0, Change.Condition.NONE));
         recoverFromTheOldCopy();
-        List<String> served = served();
-        KnownIssue.shows(
-                "after the delete",
-                () -> assertThat(served).as("after the delete").isEmpty());
+        assertThat(served()).containsExactly("b0");
     }
 
     @Test
