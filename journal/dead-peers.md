@@ -50,14 +50,38 @@ quorum to answer. What the peers know is still needed for those, and it confirms
 
 ## What the limit is now
 
-The words are the same. One side of it is narrower: above four servers, two that go on while the rest lose power can acknowledge nothing, unless their range was already degraded. One side takes fewer
-servers than before. "Those that answer lost power at that moment" used to need over half of the peers. It now needs all that were still in touch, however few, since a gradual loss of power is exactly that.
+One side of it is narrower: above four servers, two that go on while the rest lose power can acknowledge nothing, unless their range was already degraded.
+
+As first landed, another side was wider. "Those that answer lost power at that moment" had needed over half of the peers, and now needed only those that were still in touch, however few. That was meant
+for a gradual loss of power. A review scripted five histories. In each, A returns on an old copy and B stays dead. All five waited at cluster version 2, and lost writes under the new rule:
+
+| History | Acknowledged writes missing | Cause | Change |
+|---|---|---|---|
+| A zone loses power, later all but A and B do, and those two go on | 20 | A report that no recorder had outlived did not count. | It lapses only if every peer that answers stopped with A. |
+| Of five servers, A, B and a recorder are cut off. The recorder alone loses power. | 60 | Likewise | Likewise |
+| The same, just after the recorder has acknowledged the report | 60 | It acknowledged from memory, and saved with its next checkpoint. | It syncs a new pair first. |
+| A, B and C are cut off and lose power. C has a slow disk. | 6 | The gate counts an entry that C has applied, and C had not synced it. | A third that stopped with A does not count, unless most peers that answer did too, or B had parted. |
+| The same, and C is set back too | 80 | C answered, and knew nothing. | Likewise |
+
+We did not make the gate wait for C's sync. Every write would then wait for the slowest disk, or every range would always be a pair.
+
+The changes have a price. With three zones going dark 1 to 4.4 s apart on 6, 9 and 12 servers, one server waited in 2 of 24 runs, both at 2.2 s. With twelve going three at a time, 1.5 s apart, some wait in three of four runs.
+Those are the first and the fourth history with a sound disk. And a recorder that is waiting or full no longer helps to make the quorum for a new pair.
+
+One difference from 0.4.0 is forced. It needed over half of all peers to have lost power with A. A dead zone is half of them, so the count is now among those that answer.
+
+Three gaps remain by argument, and have no test. Each needs the old copy, the cut and the dead peer too:
+
+- A and B are cut off in the seconds in which the cluster grows past four holders, or is upgraded. B's gate is then still open, and A later takes it for closed.
+- The recorders that had a report are lost one by one and repaired around while A is down, so that they no longer count as a silent quorum.
+- The reply to a write that changes nothing, such as a conflict, is not gated. It may rest on a write that was never acknowledged and is then lost.
 
 ## What still waits
 
 | Case | The history that looks the same |
 |---|---|
-| A range had been acknowledging without C, then A and B die within 2 s of each other, and some recorder runs on | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
+| A range had been acknowledging without C, then A and B die within 2 s of each other, and not all peers stop with them | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
+| A, B and C stop together, and most of A's peers do not | The three are cut off first, and C has not synced their last writes. |
 | A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
 | Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
 

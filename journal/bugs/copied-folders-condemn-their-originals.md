@@ -29,4 +29,4 @@ What cannot be told apart: copies that start while their originals are down, and
 
 **Cost.** A server that has moved waits up to 1.5 s if its old address is silent. One that has missed a move, and knows only dead servers, takes 6 s longer to learn of it.
 
-**Test.** `CopiedFolderScenarioTest`. Its `copiesThatAreToldToJoinALiveServerHideNoWrite` is the case that stays open.
+**Test.** `CopiedFolderScenarioTest`. Its `copiesThatAreToldToJoinALiveServerAreTakenForTheOriginals` is the case that stays open.

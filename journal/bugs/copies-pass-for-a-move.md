@@ -26,4 +26,4 @@ So the narrower rule trades an operator's mistake for an outage after an ordinar
 
 It is the loss of all three replicas' disks, which no promise survives, but without an error.
 
-**Test.** The expected failure `CopiedFolderScenarioTest.copiesThatAreToldToJoinALiveServerHideNoWrite`, and for the second history `mostServersMayMoveWhileAllAreDown`.
+**Test.** `CopiedFolderScenarioTest.copiesThatAreToldToJoinALiveServerAreTakenForTheOriginals`, and for the second history `mostServersMayMoveWhileAllAreDown`.

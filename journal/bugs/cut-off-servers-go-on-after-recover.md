@@ -56,4 +56,4 @@ So three of six lost stop everything, as does the loss of one of two equal zones
 Above sixteen servers each makes 7 calls a second, whose answers have 10 bytes a server: 27 kB/s at 400. In the simulator, a range of 400 servers kept a leader throughout the silent loss of a zone. At cluster version 1 eight servers are still enough. A server with few peers, of which one is silent, sends up to 16 small calls
 every 3 s. Servers of 0.3.0 hold no such lease, and its `recover` does not wait.
 
-**Test.** `CutOffScenarioTest`, `LargeCutOffScenarioTest` and `QuorumScenarioTest`, whose `halfOfTheServersOrOneOfTwoZonesServesNothingAfterARecovery` saved a write before. On six real servers cut in half, the far side saved 46 of 200 puts after the recovery, all lost; now none. The expected failures are `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `KnownIssuesScenarioTest` and, for the cost, the two tests of `CutOffScenarioTest` that end in `ThoughMostOfTheClusterIsOutOfReach`.
+**Test.** `CutOffScenarioTest`, `LargeCutOffScenarioTest` and `QuorumScenarioTest`, whose `halfOfTheServersOrOneOfTwoZonesServesNothingAfterARecovery` saved a write before. On six real servers cut in half, the far side saved 46 of 200 puts after the recovery, all lost; now none. The expected failures are `twoServersThatWereOnlyCutOffSaveNothingAfterARecovery` in `GivenUpMajorityScenarioTest` and, for the cost, the two tests of `CutOffScenarioTest` that end in `ThoughMostOfTheClusterIsOutOfReach`.
