@@ -20,6 +20,7 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
@@ -80,6 +81,30 @@ class Version2DropScenarioTest extends DropScenarios {
 
         assertThat(drop.join()).isEqualTo(BIKES);
         assertThat(steps).contains(DropStep.Kind.CLOSE);
+    }
+
+    /** The distant home is revived from a copy that has seen neither the patches nor the drop. */
+    @Test
+    void aDropThatNeedsARecoveryTakesWhatWasPatchedWhileItRan() {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(Key.FIRST, machines.subList(0, 3));
+        machines.get(5).stop(true);
+        patchAll(stage);
+        passRetention(stage);
+        Stream.of(0, 1, 3, 4).map(machines::get).forEach(machine -> machine.stop(true));
+        machines.get(5).start();
+        loseSteps(stage, _ -> false);
+
+        new Operator(stage.cluster).recover();
+
+        stage.world.runFor(15 * World.SECONDS);
+        long left = call(stage, client -> client.count("bikes")).join();
+        KnownIssue.shows(
+                "bikes that are left",
+                () -> assertThat(left).as("bikes that are left").isZero());
+        assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(left);
+        assertEmptied(stage);
     }
 
     private static void upgrade(Stage stage) {
