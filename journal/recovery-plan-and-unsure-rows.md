@@ -40,11 +40,12 @@ Each page of rows is synced before any range is founded. The servers keep the fi
   and `meander check` read a new one, up to three times, as a person would.
 - **A lagging copy can go between the survey and its read.** A server erases a replica that its range has left, even a sealed one, and a remnant by a timer. One run in 24 under load stopped for that. We first left out
   such remnants, and a seed then met a replica. Keeping sealed replicas would leave them for good after an abandoned run. So the server now says that it has erased the copy, and the run goes on without it.
+- **Kept rows were left out at first.** One was used only if its home listed the item. With the home's copy lagging too, a review showed an item listed as "no copy is left" while sound ground kept its row,
+  until the note expired. The comparison now writes such a row to the file. It is not put back, since the lost ranges may have seen its delete.
 
 ## What it does not cover
 
 - A row of the best copy that only shows through its own bad block, and that a sound copy says has left its key, is left out and goes to no file.
-- A kept row is used only if the item's home lists the item. It does not go to the file either.
 - An item can be in the file and also be set back, if a kept row of it is found later.
 
 ## Cost

@@ -49,7 +49,8 @@ final class UnsureItemFile implements UnsureFile {
         } catch (IOException | JacksonException e) {
             throw new RecoveryException(
                     Failure.Code.UNAVAILABLE,
-                    "cannot write " + file + " (" + e + "). No copy has been replaced. Give --unsure-dir a folder that"
+                    "cannot write " + file + " (" + e
+                            + "). The servers still have those rows. Give --unsure-dir a folder that"
                             + " can be written, with a new plan");
         }
         if (!made) {

@@ -223,6 +223,29 @@ class NarrowRecoveryScenarioTest {
         write(put(0, PARIS, "later"));
     }
 
+    /** It was put in Sydney and moved to Paris, unknown to the copies of Paris and of its home. It may have been deleted there. */
+    @Test
+    void theKeptRowOfAnItemThatItsHomeDoesNotKnowGoesToTheFile() {
+        arrange(1, Stage.key(bike(0), PARIS));
+        stage.place(bike(BIKES).stored().homeKey(), doomed);
+        stage.world.runFor(40 * SECONDS);
+        doomed.getLast().stop(true);
+        stage.world.runFor(3 * SECONDS);
+        write(put(BIKES, SYDNEY, "kept"));
+        write(put(BIKES, PARIS, "lost"));
+        loseTheOthers();
+
+        Findings findings = operator.recover();
+
+        assertThat(operator.unsureRows)
+                .map(row -> row.getValue().toStringUtf8())
+                .containsExactly("kept");
+        assertThat(findings.unsure().first()).containsExactly(bike(BIKES).stored());
+        assertThat(findings.gone().count()).isZero();
+        assertThat(everything()).hasSize(BIKES);
+        assertAgreement();
+    }
+
     @Test
     void aDropThatIsUnderWayHasEveryHomeHeld() {
         arrange(1, Stage.key(bike(0), PARIS));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
@@ -27,6 +28,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,7 @@ final class Reconciler {
     private final Claims claims;
     private final SpanSet revived;
     private final SpanSet badBlocks;
+    private final UnsureFile file;
     private final long passBytes;
     private final Consumer<String> progress;
     private final long items;
@@ -77,6 +80,7 @@ final class Reconciler {
             Session session,
             SpanSet revived,
             SpanSet badBlocks,
+            UnsureFile file,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -84,6 +88,7 @@ final class Reconciler {
         this.claims = new Claims(session);
         this.revived = revived;
         this.badBlocks = badBlocks;
+        this.file = file;
         this.passBytes = passBytes;
         this.progress = progress;
         this.items = items;
@@ -166,14 +171,22 @@ final class Reconciler {
                 .filter(suspect -> suspect.verdict.harm() != Verdict.Harm.NONE)
                 .map(Suspect::name)
                 .toList();
+        // A kept row is put back only if its home says that the item should exist.
+        Set<ByteString> unsure = suspects.stream()
+                .filter(suspect -> !Verdict.isListed(suspect.evidence))
+                .map(Suspect::name)
+                .collect(toCollection(HashSet::new));
         return Rescue.search(session, harmed, passBytes / 2)
-                .thenCompose(rescue -> recall(suspects, rescue))
+                .thenCompose(rescue -> {
+                    unsure.removeAll(rescue.found().keySet());
+                    return recall(suspects, rescue);
+                })
                 .thenCompose(rescue -> {
                     Map<Boolean, List<Suspect>> covered =
                             suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
                     List<Suspect> later = requireNonNull(covered.get(false));
                     Key counted = later.isEmpty() ? homes.end() : homes.start();
-                    return mend(requireNonNull(covered.get(true)), rescue.found(), counted, report)
+                    return mend(requireNonNull(covered.get(true)), rescue.found(), unsure, counted, report)
                             .thenComposeAsync(_ -> mend(homes, later, report), session.loop);
                 });
     }
@@ -209,16 +222,22 @@ final class Reconciler {
                 .thenApply(_ -> rescue);
     }
 
+    /** @param unsure the items whose rows in {@code found} go to the {@link UnsureFile}, and not back to the ground */
     private CompletableFuture<Void> mend(
-            List<Suspect> suspects, Map<ByteString, Change> found, Key counted, Report report) {
+            List<Suspect> suspects, Map<ByteString, Change> found, Set<ByteString> unsure, Key counted, Report report) {
+        List<Change> unsureRows = new ArrayList<>();
         List<Change> arrivals = new ArrayList<>();
         List<Change> departures = new ArrayList<>();
         List<Place> rows = new ArrayList<>();
         for (Suspect suspect : suspects) {
             Verdict verdict = suspect.verdict;
             Verdict.Harm harm = verdict.harm();
-            Change rescued = found.get(suspect.name());
-            if (rescued != null && rescued.getVersion() >= verdict.wanted()) {
+            Change row = found.get(suspect.name());
+            Change rescued = row != null && row.getVersion() >= verdict.wanted() ? row : null;
+            if (rescued != null && unsure.contains(suspect.name())) {
+                unsureRows.add(rescued);
+                harm = Verdict.Harm.UNSURE;
+            } else if (rescued != null) {
                 boolean older = suspect.evidence.stream().anyMatch(each -> each.getVersion() > rescued.getVersion());
                 // A home that has gone back may have missed its delete.
                 harm = older || revived.contains(ItemName.of(suspect.name()).homeKey())
@@ -235,8 +254,11 @@ final class Reconciler {
             }
             departures.addAll(verdict.departures());
             Optional.ofNullable(verdict.row()).ifPresent(rows::add);
-            boolean unsure = harm == Verdict.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
-            report.mended(ItemName.of(suspect.name()), unsure ? Verdict.Harm.UNSURE : harm);
+            boolean mayBeDeleted = harm == Verdict.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
+            report.mended(ItemName.of(suspect.name()), mayBeDeleted ? Verdict.Harm.UNSURE : harm);
+        }
+        if (!unsureRows.isEmpty()) {
+            report.harms.addFile(file.append(unsureRows));
         }
         return report.harms
                 .save(counted)

@@ -433,7 +433,8 @@ public final class Recovery {
                 .mapToLong(Copy::getItems)
                 .sum();
         // Each item is counted at its home and on the ground. Held ground has always been revived.
-        return new Reconciler(session, session.held(), report.harms.badBlocks(), items / 2, passBytes, progress);
+        return new Reconciler(
+                session, session.held(), report.harms.badBlocks(), unsure, items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

@@ -4,7 +4,7 @@ import dev.meander.wire.Change;
 import java.util.List;
 
 /**
- * Where a run puts the rows that it is unsure of. Each was on a copy that is about to be replaced, the new ranges will
+ * Where a run puts the rows that it is unsure of. Each is a kept row, or is on a copy that is about to be replaced. The new ranges will
  * not have it, and nothing proves that its item was deleted or has a later row.
  */
 public interface UnsureFile {

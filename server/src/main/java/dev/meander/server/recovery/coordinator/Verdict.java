@@ -60,7 +60,7 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
         }
         Evidence note = newest(evidence, Evidence.Kind.DELETED);
         long deleted = note == null ? 0 : note.getVersion();
-        boolean listed = home != null && home.getCell() != HomeRow.NOWHERE;
+        boolean listed = isListed(evidence);
         if (home != null && !listed) {
             deleted = Math.max(deleted, home.getVersion());
         }
@@ -96,6 +96,12 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
         return new Verdict(departures, right ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
     }
 
+    /** Whether the item's home says that it exists. */
+    static boolean isListed(List<Evidence> evidence) {
+        Evidence home = newest(evidence, Evidence.Kind.HOME);
+        return home != null && home.getCell() != HomeRow.NOWHERE;
+    }
+
     /**
      * The note whose kept row may be better than what is left, if there is one.
      *
@@ -103,13 +109,11 @@ record Verdict(List<Change> departures, @Nullable Place row, Harm harm, long wan
      */
     @Nullable
     Place keptRow(List<Evidence> evidence, ToLongFunction<Key> forgotten) {
-        Evidence home = newest(evidence, Evidence.Kind.HOME);
         Evidence note = evidence.stream()
                 .filter(Evidence::hasKeptAt)
                 .max(Comparator.comparingLong(Evidence::getVersion))
                 .orElse(null);
-        // Only a home that lists the item can say that it should exist.
-        if (home == null || home.getCell() == HomeRow.NOWHERE || note == null || note.getVersion() <= wanted) {
+        if ((!isListed(evidence) && harm != Harm.LOST) || note == null || note.getVersion() <= wanted) {
             return null;
         }
         boolean gone = row != null && row.getCell() == HomeRow.NOWHERE;
