@@ -18,6 +18,7 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -209,6 +210,33 @@ class HiddenWritesScenarioTest {
         saved.clear();
         write(3 * SECONDS);
         assertWaitsOn(copy, heal);
+    }
+
+    /** Four holders report no pairs. The fifth is on the copy's list, and gets its first replica after the two have died. */
+    @Test
+    void aDiskFromBeforeTheClusterGrewPastFourIsWaitedFor() {
+        begin(1, 4, true);
+        List<Machine> all = stage.cluster.machines;
+        restored = all.get(0);
+        partner = all.get(1);
+        third = all.get(2);
+        stage.place(HOME, List.of(restored, partner, third));
+        stage.place(GROUND, List.of(restored, partner, third));
+        stage.place(Key.CONTROL, all.subList(1, 4));
+        leadAll(partner);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.cluster.startServers(1);
+        world.runFor(5 * SECONDS);
+        Runnable heal = cutOff(List.of(restored, partner));
+        DiskImage copy = restored.drive.image.copy();
+        write(4 * SECONDS);
+        assertWaitsOn(copy, () -> {
+            heal.run();
+            stage.cluster.network.setCensor(message -> message);
+            world.runFor(5 * SECONDS);
+            stage.place(Key.CONTROL, all.subList(2, 5));
+        });
     }
 
     private void beginOnOneSetOfServers(int servers) {

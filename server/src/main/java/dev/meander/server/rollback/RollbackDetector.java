@@ -655,6 +655,7 @@ public final class RollbackDetector {
         Set<Long> suspect = 2 * stopped.size() > ofPeers.size() ? Set.of() : stopped;
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
+                && history.getPairReports()
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
                 && (lostPower
@@ -692,6 +693,7 @@ public final class RollbackDetector {
                 .setSerial(history.getSerial() + 1)
                 .setBeat(beat)
                 .addAllAbsences(absences.all())
+                .setPairReports(hasPairReports())
                 .build();
         changed = true;
         logging = true;

@@ -51,7 +51,8 @@
  *       partings.
  *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
  *       confirmed if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
- *       most one that is silent, and (c) no report still pairs it with a silent server.
+ *       most one that is silent, and (c) no report still pairs it with a silent server. Reports must have been
+ *       required at its last beat too, since the cluster may have grown or been upgraded since.
  * </ol>
  *
  * Take an acknowledged write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
