@@ -63,6 +63,9 @@ for a gradual loss of power. A review scripted five histories. In each, A return
 | A, B and C are cut off and lose power. C has a slow disk. | 6 | The gate counts an entry that C has applied, and C had not synced it. | A third that stopped with A does not count, unless most peers that answer did too, or B had parted. |
 | The same, and C is set back too | 80 | C answered, and knew nothing. | Likewise |
 
+A sixth came from trying to write down what was left. Two of four holders go on, with no report, and die. A fifth then gets a replica, and the old copy was confirmed because no report named it.
+Each beat now logs whether reports were required, and only such a disk may ask the cluster.
+
 We did not make the gate wait for C's sync. Every write would then wait for the slowest disk, or every range would always be a pair.
 
 The changes have a price. With three zones going dark 1 to 4.4 s apart on 6, 9 and 12 servers, one server waited in 2 of 24 runs, both at 2.2 s. With twelve going three at a time, 1.5 s apart, some wait in three of four runs.
@@ -72,7 +75,7 @@ One difference from 0.4.0 is forced. It needed over half of all peers to have lo
 
 Three gaps remain by argument, and have no test. Each needs the old copy, the cut and the dead peer too:
 
-- A and B are cut off in the seconds in which the cluster grows past four holders, or is upgraded. B's gate is then still open, and A later takes it for closed.
+- A and B are cut off just when A has heard that the cluster has grown past four holders, and B has not.
 - The recorders that had a report are lost one by one and repaired around while A is down, so that they no longer count as a silent quorum.
 - The reply to a write that changes nothing, such as a conflict, is not gated. It may rest on a write that was never acknowledged and is then lost.
 
