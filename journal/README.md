@@ -94,6 +94,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Damage](damage.md) | A bad block costs a replica its rows, not a server its disk: it keeps voting, and takes a snapshot. A manifest replaces RocksDB. |
 | [Recovery](recovery.md) | A coordinator that keeps nothing founds new ranges from the best copies. Snapshots of different moments lost movers, 988 of a million items in one run, until [their rows were kept](bugs/snapshots-lose-movers.md). |
 | [Starting without a dead peer](dead-peers.md) | Two servers may not go on alone until the cluster has recorded that, so the cluster can confirm a disk whose peers cannot. |
+| [The fault model](fault-model.md) | For each case outside the promises, the two histories that no server can tell apart, and the attempts to refute that. |
 | [A plan, and unsure rows](recovery-plan-and-unsure-rows.md) | The only consent to a loss is a plan's code, and doubtful rows go to a file. |
 | [A recovery costs what was lost](recovery-costs-what-was-lost.md) | Servers filter the rows, and one home is held at a time. |
 | [A barrier for disk snapshots](snapshot-barrier.md) | Writes pause while the snapshots are taken. Any other set of restored disks is a salvage. |
