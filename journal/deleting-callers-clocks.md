@@ -29,17 +29,18 @@ The scenario hangs all logs for 20 s, begins a stream, pauses the client, reboot
 | The first layer deleted | The stream ends normally, with **23 of its 60 items** |
 | Deleted, with the rule below | No item is missed |
 
-The clock already leapt by a day when a server was confirmed with a voter silent and no peer that had run throughout. It now also leaps when a server's machine has rebooted and a fellow voter is starting too, or it has no peer.
-A lease rests on a majority's clocks, so one voter may lose its clock but two may not. A restart of the process alone loses nothing, since the machine's uptime carries the clock over.
+The clock already leapt by a day when a server was confirmed with a voter silent and no peer that had run throughout. It now also leaps when a server starts and a fellow voter is starting too, or it has no peer.
+A lease rests on a majority's clocks, so one voter may lose its clock but two may not.
 
 | Not chosen | Why |
 |---|---|
+| Leap only after a reboot, since the machine's uptime carries the clock over a restart of the process | This was built first, and was wrong. The uptime lacks what the clock has caught up after pauses. With each machine paused in turn while the logs hung, and then only the processes restarted, the stream again ended normally with 23 of its 60 items, in three runs of three. |
 | Leap whenever no peer has run throughout | It misses the second form. And a server that returns after a long absence would end every running search. |
 | Say that a reply was read at the last *saved* clock | With a full disk, every search of several replies would fail once the retention had passed. |
 | Fail a search when a witness's token changes | Every rolling restart would end the running streams. |
 | Keep `Stopwatch` | It needs `RemoteClock` and `KeepAlive`, which are most of the layer. |
 
-**Cost.** When two voters of a range come back from a reboot together, the searches of several replies that are running anywhere fail once. The third row of the first table rests on the same leap, by argument; no scenario has a reboot there.
+**Cost.** When two voters of a range start together, the searches of several replies that are running anywhere fail once. Restarts of one server at a time cause no leap. The third row of the first table rests on the same leap, by argument; no scenario has a reboot there.
 
 ## What went wrong
 

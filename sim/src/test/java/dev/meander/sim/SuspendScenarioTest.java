@@ -374,7 +374,58 @@ class SuspendScenarioTest {
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
     void aStreamThatSleptWhileItsServersRebootedIsWholeOrFails(long seed, boolean oneSleeps) {
+        sleepThroughRestarts(new Stage(seed, 3, Map.of()), () -> {}, oneSleeps, true);
+    }
+
+    /** Each machine is paused while its log hangs, so its uptime no longer tells its causal clock. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soIsOneThatSleptWhileOnlyTheirProcessesRestarted(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
+        Runnable pauseEach = () -> {
+            for (int i = 0; i < 300; i++) {
+                // Too short for an election, which the logs would not allow.
+                Runnable resume = suspend(stage.cluster.machines.get(i % 3).computer);
+                stage.world.runFor(200 * MILLIS);
+                resume.run();
+                stage.world.runFor(400 * MILLIS);
+            }
+        };
+        sleepThroughRestarts(stage, pauseEach, false, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 3", "3, 6"})
+    void rebootsOfOneMachineAtATimeMakeNoCausalClockLeap(long seed, int servers) {
+        Stage stage = new Stage(seed, servers, Map.of());
+        stage.populate(20);
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(true);
+            stage.world.runFor(5 * SECONDS);
+            machine.start();
+            stage.world.runFor(2 * SECONDS);
+        }
+
+        assertThat(stage.cluster.machines)
+                .allMatch(machine -> machine.host().calls().causalClock().now() < 3600 * SECONDS);
+    }
+
+    @Test
+    void aCausalClockRunsOnWhileOnlyItsProcessIsDown() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(20);
+        Machine machine = stage.cluster.machines.getFirst();
+        long before = machine.host().calls().causalClock().now();
+
+        machine.stop(false);
+        stage.world.runFor(10 * SECONDS);
+        machine.start();
+
+        assertThat(machine.host().calls().causalClock().now() - before).isBetween(9 * SECONDS, 11 * SECONDS);
+    }
+
+    private static void sleepThroughRestarts(
+            Stage stage, Runnable whileLogsHang, boolean oneSleeps, boolean powerLoss) {
         List<Point> places = sortedPlaces(stage);
         for (int i = 0; i < places.size(); i++) {
             stage.put(bike(i), places.get(i));
@@ -395,6 +446,7 @@ class SuspendScenarioTest {
                             : message);
         }
         Runnable mend = hangDisks(stage, 20 * SECONDS);
+        whileLogsHang.run();
         SimClient reader = stage.cluster.addClient(options -> options.withPageBytes(50));
         reader.onFailure(_ -> {});
         Question town = Question.search(stage.town.whole());
@@ -405,7 +457,7 @@ class SuspendScenarioTest {
 
         Runnable resume = suspend(reader.computer);
         mend.run();
-        restartAllBut(stage, sleeper, true);
+        restartAllBut(stage, sleeper, powerLoss);
         stage.cluster.network.setCensor(message -> message);
         wake.run();
         stage.world.runFor(5 * SECONDS);

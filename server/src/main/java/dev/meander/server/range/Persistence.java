@@ -113,19 +113,15 @@ public final class Persistence implements ReplicaHost.Store {
         long resumed = causalClockToResume(saved, up);
         services.calls().causalClock().observe(resumed);
         rollback.onConfirmedWithoutContinuity(
-                !isSameBoot(saved, up), () -> services.calls().causalClock().observe(resumed + MAX_UNSAVED_NANOS));
+                () -> services.calls().causalClock().observe(resumed + MAX_UNSAVED_NANOS));
         changes.setNumber(1);
     }
 
     /** It counts the time for which only the process was down, or it could not show a peer that was paused meanwhile. */
     private static long causalClockToResume(NodeRecord saved, Uptime up) {
-        return isSameBoot(saved, up)
+        return up.boot() != 0 && up.boot() == saved.getMachineBoot()
                 ? Math.max(saved.getCausalNanos(), saved.getCausalAtBootNanos() + up.millis() * 1_000_000)
                 : saved.getCausalNanos();
-    }
-
-    private static boolean isSameBoot(NodeRecord saved, Uptime up) {
-        return up.boot() != 0 && up.boot() == saved.getMachineBoot();
     }
 
     public long cluster() {

@@ -156,7 +156,6 @@ public final class RollbackDetector {
     private int ticksToBeat;
     private int ticksToTell;
     private Runnable withoutContinuity = () -> {};
-    private boolean lostClock;
 
     /** The peers that were starting too when they testified. */
     private final Set<Long> starting = new HashSet<>();
@@ -191,11 +190,10 @@ public final class RollbackDetector {
 
     /**
      * Runs just before the disk is confirmed, if nobody can say for how long this server went on after its last sync. That
-     * is so if a voter is silent and no peer has run throughout. With {@code lostClock}, as after a reboot of its machine,
-     * it is also so if it has no peer or a fellow voter is starting too, since the two may have been a majority.
+     * is so if a voter is silent and no peer has run throughout. It is also so if it has no peer, or if a fellow voter
+     * is starting too, since the two may have been a majority.
      */
-    public void onConfirmedWithoutContinuity(boolean lostClock, Runnable action) {
-        this.lostClock = lostClock;
+    public void onConfirmedWithoutContinuity(Runnable action) {
         withoutContinuity = action;
     }
 
@@ -606,7 +604,7 @@ public final class RollbackDetector {
         boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
                 || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers))))) {
-            boolean lostWithOthers = lostClock && (peers.all().isEmpty() || !Collections.disjoint(required, starting));
+            boolean lostWithOthers = peers.all().isEmpty() || !Collections.disjoint(required, starting);
             if ((!firstHand && !unheard.isEmpty()) || lostWithOthers) {
                 withoutContinuity.run();
             }
