@@ -40,7 +40,7 @@ A lease rests on a majority's clocks, so one voter may lose its clock but two ma
 | Fail a search when a witness's token changes | Every rolling restart would end the running streams. |
 | Keep `Stopwatch` | It needs `RemoteClock` and `KeepAlive`, which are most of the layer. |
 
-**Cost.** When two voters of a range start together, the searches of several replies that are running anywhere fail once. Restarts of one server at a time cause no leap. The third row of the first table rests on the same leap, by argument; no scenario has a reboot there.
+**Cost.** When two voters of a range start together, the searches of several replies that are running anywhere fail once. Restarts of one server at a time cause no leap. The third row of the first table also holds if the other two servers reboot after the move, since a departure is logged with the causal clock. Its scenario fails in four seeds of six when leases have no causal end.
 
 ## What went wrong
 

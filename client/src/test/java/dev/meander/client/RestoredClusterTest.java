@@ -30,6 +30,28 @@ class RestoredClusterTest {
         assertThat(cluster.loop.await(client.count(Search.circle(10, 10, 1)))).isOne();
     }
 
+    /** Until then their silence may hide that they have the range. */
+    @Test
+    void aClientForgetsARangeWhoseVotersStayAwayOnceTheyAreGivenUp() {
+        FakeCluster cluster = new FakeCluster(6, 1);
+        cluster.store.put("a", "bike", 10, 10);
+        cluster.place(Span.GROUND, 4, 5, 6);
+        AsyncClient client = cluster.client();
+
+        List.of(5, 6).forEach(cluster::kill);
+        cluster.restore();
+        cluster.loop.runFor(10_000 * MS);
+        for (Server away : List.of(cluster.published.server(5), cluster.published.server(6))) {
+            cluster.published.learn(away.toBuilder()
+                    .setState(Server.State.GONE)
+                    .setRevision(away.getRevision() + 1)
+                    .build());
+        }
+        cluster.loop.runFor(5000 * MS);
+
+        assertThat(cluster.loop.await(client.count(Search.circle(10, 10, 1)))).isOne();
+    }
+
     @Test
     void aClientForgetsTheRangesThatARestoreHasUndone() {
         FakeCluster cluster = new FakeCluster(6, 1);

@@ -38,7 +38,10 @@ class RoutingTest {
         for (Search search : List.of(HERE, HERE.nearest(3))) {
             Explain explain = cluster.loop.await(client.search(search)).explain();
 
-            assertThat(explain.servers()).startsWith("n3");
+            assertThat(explain.servers())
+                    .as("the server, and at most one witness for each range")
+                    .hasSizeBetween(2, 3)
+                    .startsWith("n3");
             assertThat(explain.requests()).isEqualTo(1);
             assertThat(explain.ranges()).containsExactly(left, right);
         }

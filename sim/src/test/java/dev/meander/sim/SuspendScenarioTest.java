@@ -694,17 +694,23 @@ class SuspendScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void aReplyThatSpansAPauseIsNotTakenForOneInstant(long seed) {
-        readAcrossAPause(seed, false);
+        readAcrossAPause(seed, false, false);
     }
 
     /** The server finds that out by itself, with no witness. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void norIfTheClientSleptToo(long seed) {
-        readAcrossAPause(seed, true);
+        readAcrossAPause(seed, true, false);
     }
 
-    private static void readAcrossAPause(long seed, boolean clientSleeps) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void norIfTheOtherTwoServersRebootedAfterTheMove(long seed) {
+        readAcrossAPause(seed, true, true);
+    }
+
+    private static void readAcrossAPause(long seed, boolean clientSleeps, boolean othersReboot) {
         Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
         UnaryOperator<Message> usual = clientSleeps ? Stage::withoutWitnesses : UnaryOperator.identity();
         stage.cluster.network.setCensor(usual::apply);
@@ -741,6 +747,9 @@ class SuspendScenarioTest {
                                         .toList()))
                         .build());
         stage.put(bike(0), places.getLast());
+        if (othersReboot) {
+            restartAllBut(stage, sleeper, true);
+        }
         resume.run();
         stage.world.runFor(50 * MILLIS);
         deliver.run();
