@@ -36,6 +36,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
 - [A new cluster refused writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
+- [A patch that `recover` had left out was answered as saved](a-patch-that-is-left-out-is-called-saved.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
@@ -45,6 +46,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
 - [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
+- [After `recover`, some items took no write any more](a-short-hold-strands-pending-writes.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
