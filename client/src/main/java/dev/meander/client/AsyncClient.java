@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
@@ -244,7 +245,7 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private Pages<List<Item>> export(Collection<String> layers, int slice, int slices, Filter sieve) {
-        Set<String> wanted = Set.copyOf(layers);
+        Set<String> wanted = ImmutableSet.copyOf(layers);
         return pages((scope, pages) -> {
             Span homes;
             try {
