@@ -73,11 +73,32 @@ Those are the first and the fourth history with a sound disk. And a recorder tha
 
 One difference from 0.4.0 is forced. It needed over half of all peers to have lost power with A. A dead zone is half of them, so the count is now among those that answer.
 
-Three gaps remain by argument, and have no test. Each needs the old copy, the cut and the dead peer too:
+### Three gaps that were first only argued
 
-- A and B are cut off just when A has heard that the cluster has grown past four holders, and B has not.
-- The recorders that had a report are lost one by one and repaired around while A is down, so that they no longer count as a silent quorum.
-- The reply to a write that changes nothing, such as a conflict, is not gated. It may rest on a write that was never acknowledged and is then lost.
+Each was then scripted, again with the old copy, the cut and the dead peer.
+
+| History | Result | Change |
+|---|---|---|
+| A has heard that the cluster has grown past four holders, and B has not, so B reports no pair | 80 acknowledged writes missing | Every batch carries a fingerprint of the sender's recorders. A beat logs it only if all voters in touch agree. |
+| Of nine servers, the three that recorded the pair die one by one, and their replicas are replaced while A is down | 80 missing | The cluster's word counts only if the recorders are those of the disk's last beat. |
+| A conflict rests on a write that was never acknowledged | Cannot happen | None. A home runs one write of an item at a time, and a new leader first finishes those that are pending. So the conflict waits for the earlier write's gate. |
+
+Comparing the disk's holders with today's would not have closed the first, since those are equal there. The other way to close it was to stop a pair's writes while its two
+servers disagree. We did not build that: with the control range down they may disagree for long, and a start that waits is cheaper than writes that stop.
+
+The fingerprint is not compared if all peers that answer lost power with A. Such a start may have no map, and then counts every listed server as a holder. One spare server would
+make the control range's own servers wait for good. That case is inside the stated limit.
+
+The price is six bytes in each batch, and one more reason to wait: the holders changed while A was down, or in its last second or two.
+
+### What is still open
+
+- **A write that was seen, but never acknowledged, can be lost.** We found this while scripting the conflict. The gate holds back only the acknowledgement, and A and B answer queries for as long
+  as their lease on the cluster lasts. A search showed six such writes, and a search after A's return showed none. The peers' rule alone would have made A wait, so this is wider than the limit of 0.4.0.
+  The first history of all looks the same from outside, so the cure must hide an entry from queries until the gate admits it. That costs every read of fresh ground a further message, and is not built.
+- **A recorder that cannot write at all.** With a zone of six servers dead, a new pair needs all four others, and one such server stops writes to ranges that it has no part in. One that is only below
+  its reserve still records. An acknowledgement from memory lost 60 writes above. A smaller quorum would make A and a dead zone one, so that no server could restart beside a dead zone.
+- By argument, with no test: the holders change after the copy and then change back, so that the fingerprints agree. Or the receipt of a write that changed nothing is lost with the copy, and a duplicate of that write, still in the network, then takes effect.
 
 ## What still waits
 
@@ -86,6 +107,7 @@ Three gaps remain by argument, and have no test. Each needs the old copy, the cu
 | A range had been acknowledging without C, then A and B die within 2 s of each other, and not all peers stop with them | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
 | A, B and C stop together, and most of A's peers do not | The three are cut off first, and C has not synced their last writes. |
 | A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
+| The holders have changed since A's last beat | Those that recorded its pair have left, or B counted other holders. |
 | Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
 
 The first is not rare on a starved machine, where leaders often stop waiting for a slow reader: `meander check` met it with six servers on three cores. The error now says so.

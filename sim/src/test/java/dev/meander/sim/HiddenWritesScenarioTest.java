@@ -5,10 +5,14 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -18,13 +22,18 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -224,8 +233,7 @@ class HiddenWritesScenarioTest {
         stage.place(GROUND, List.of(restored, partner, third));
         stage.place(Key.CONTROL, all.subList(1, 4));
         leadAll(partner);
-        stage.cluster.network.setCensor(
-                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        censor(message -> message.getControl().hasOrders());
         stage.cluster.startServers(1);
         world.runFor(5 * SECONDS);
         Runnable heal = cutOff(List.of(restored, partner));
@@ -233,10 +241,130 @@ class HiddenWritesScenarioTest {
         write(4 * SECONDS);
         assertWaitsOn(copy, () -> {
             heal.run();
-            stage.cluster.network.setCensor(message -> message);
+            censor(_ -> false);
             world.runFor(5 * SECONDS);
             stage.place(Key.CONTROL, all.subList(2, 5));
         });
+    }
+
+    /** The partner still counts four holders, so it reports no pair. */
+    @Test
+    void aDiskWhosePartnerHadNotHeardOfTheFifthHolderIsWaitedFor() {
+        begin(1, 4, true);
+        censor(message -> message.getControl().hasOrders());
+        List<Machine> all = stage.cluster.machines;
+        partner = all.get(0);
+        restored = all.get(1);
+        third = all.get(2);
+        stage.place(HOME, List.of(restored, partner, third));
+        stage.place(GROUND, List.of(restored, partner, third));
+        stage.place(Key.CONTROL, all.subList(1, 4));
+        leadAll(partner);
+        stage.cluster.startServers(1);
+        world.runFor(5 * SECONDS);
+        // It is left with one peer, which tells it nothing of other ranges.
+        Runnable reconnect = stage.cluster.network.separate(
+                List.of(partner.computer),
+                all.subList(2, 5).stream().map(machine -> machine.computer).toList());
+        Set<Long> calls = new HashSet<>();
+        stage.cluster.network.tap((from, _, message) -> {
+            if (from.equals(partner.computer) && message.hasMap()) {
+                calls.add(message.getCall());
+            }
+        });
+        censor(message -> message.getControl().hasOrders()
+                || message.getFailure().getHintsCount() > 0
+                || message.hasControlReply()
+                || (message.hasMapReply() && calls.contains(message.getCall())));
+        stage.place(Key.CONTROL, all.subList(2, 5));
+        world.runFor(5 * SECONDS);
+        Runnable heal = cutOff(List.of(restored, partner));
+        DiskImage copy = restored.drive.image.copy();
+        write(4 * SECONDS);
+        assertWaitsOn(copy, () -> {
+            heal.run();
+            reconnect.run();
+            censor(_ -> false);
+        });
+    }
+
+    /** The three that recorded the pair no longer hold anything, so they are not missed among the holders. */
+    @Test
+    void aPairWhoseRecordersHaveAllBeenRepairedAroundIsWaitedFor() {
+        begin(1, 9, true);
+        censor(message -> message.getControl().hasOrders());
+        List<Machine> own = List.of(restored, partner, third);
+        List<Machine> recorders = own.stream().map(this::otherIn).toList();
+        List<Machine> rest = own.stream()
+                .map(one -> zoneOf(one).stream()
+                        .filter(machine -> machine != one && !recorders.contains(machine))
+                        .findAny()
+                        .orElseThrow())
+                .toList();
+        Key otherGround = Stage.key(bike(0), new Point(-33.9, 151.2));
+        stage.split(Comparators.max(GROUND, otherGround));
+        stage.placeHomes(own);
+        stage.place(GROUND, own);
+        stage.place(otherGround, recorders);
+        stage.place(Key.CONTROL, rest);
+        leadAll(partner);
+        world.runFor(5 * SECONDS);
+        Runnable heal = cutOff(
+                Stream.concat(recorders.stream(), Stream.of(restored, partner)).toList());
+        DiskImage copy = restored.drive.image.copy();
+        write(4 * SECONDS);
+        assertThat(saved).isNotEmpty();
+        setBack(copy, heal);
+        List<Machine> holders = new ArrayList<>(recorders);
+        for (int zone = 0; zone < 3; zone++) {
+            holders.set(zone, rest.get(zone)).stop(true);
+            stage.place(otherGround, holders);
+            world.runFor(10 * SECONDS);
+        }
+        restored.start();
+        world.runFor(20 * SECONDS);
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    /** The two apply the writes and answer queries, though they may acknowledge none. */
+    @Test
+    void aWriteThatWasSeenButNotAcknowledgedStays() {
+        beginOnOneSetOfServers(12);
+        Runnable heal = cutOff(List.of(restored, partner));
+        DiskImage copy = restored.drive.image.copy();
+        write(300 * MILLIS);
+        world.runFor(2 * SECONDS);
+        Question search = Question.search(new Area.Circle(PLACE, 1));
+        Result before = stage.client.readNow(search);
+        assertThat(saved).isEmpty();
+        setBack(copy, heal);
+        restored.start();
+        world.runFor(20 * SECONDS);
+        Result after = stage.client.readNow(search);
+        KnownIssue.shows(
+                "the items that were seen",
+                () -> assertThat(after.error() != null
+                                || after.hits().size() >= before.hits().size())
+                        .as("an error, or the items that were seen")
+                        .isTrue());
+    }
+
+    /** A write waits for the one before it of the same item, and so for that one's report. */
+    @Test
+    void noConflictRestsOnAWriteThatIsNotAcknowledged() {
+        beginOnOneSetOfServers(12);
+        cutOff(List.of(restored, partner));
+        write(20 * MILLIS);
+        world.runFor(100 * MILLIS);
+        Edit again = new Edit(bike(written), PLACE, 0, Change.Condition.ABSENT);
+        assertThat(stage.client.writeNow(again).error())
+                .extracting(MeanderException::code)
+                .isNotEqualTo(ErrorCode.CONFLICT);
+        assertThat(saved).isEmpty();
+    }
+
+    private void censor(Predicate<Message> lost) {
+        stage.cluster.network.setCensor(message -> lost.test(message) ? Message.getDefaultInstance() : message);
     }
 
     private void beginOnOneSetOfServers(int servers) {
@@ -246,14 +374,19 @@ class HiddenWritesScenarioTest {
         world.runFor(5 * SECONDS);
     }
 
-    /** The two lose power, and all but the partner return. */
-    private void assertWaitsOn(DiskImage copy, Runnable heal) {
-        assertThat(saved).isNotEmpty();
+    /** The two lose power, and one of them gets the copy. */
+    private void setBack(DiskImage copy, Runnable heal) {
         List.of(restored, partner).forEach(machine -> machine.stop(true));
         restored.restore(copy);
         stage.cluster.network.resetLinks(1);
         heal.run();
         world.runFor(5 * SECONDS);
+    }
+
+    /** All but the partner return. */
+    private void assertWaitsOn(DiskImage copy, Runnable heal) {
+        assertThat(saved).isNotEmpty();
+        setBack(copy, heal);
         stage.cluster.machines.stream()
                 .filter(machine -> !machine.up() && machine != partner)
                 .forEach(Machine::start);

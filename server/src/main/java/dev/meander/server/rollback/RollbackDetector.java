@@ -130,6 +130,9 @@ public final class RollbackDetector {
 
     private Recorders recorders = new Recorders(new ClusterQuorum(Map.of()));
 
+    /** By node, the fingerprint of its recorders when it was last sighted. */
+    private final Map<Long, Integer> recordersOf = new HashMap<>();
+
     /** As of the last announcement: the voters, and those of them that it said this server has parted from. */
     private Set<Long> voters = Set.of();
 
@@ -266,6 +269,19 @@ public final class RollbackDetector {
         return recorders;
     }
 
+    /** The fingerprint of the recorders, or 0 if this server reports no pairs. */
+    private int ownRecorders() {
+        return hasPairReports() ? recorders().fingerprint() : 0;
+    }
+
+    /** Likewise, and also 0 if a voter that may become its partner would report to other servers, or to none. */
+    private int agreedRecorders() {
+        int own = ownRecorders();
+        boolean agreed = voters.stream()
+                .allMatch(node -> sightings.partings.hasPartedFrom(node) || recordersOf.getOrDefault(node, 0) == own);
+        return agreed ? own : 0;
+    }
+
     /** Whether the node was a voter of some range here, a beat ago at most. */
     public boolean isVoter(long node) {
         return voters.contains(node);
@@ -361,6 +377,7 @@ public final class RollbackDetector {
                 .setSyncsAtBoot(syncsAtBoot)
                 .setSyncs(owner.syncedBatches())
                 .setBeat(syncedBeat)
+                .setRecorders(ownRecorders())
                 .setUnconfirmed(verdict != Verdict.CONFIRMED || absences.isWithheldFrom(batch.getTo()))
                 .setSeenSyncs(seen.getSyncs())
                 .setSeenBoot(seen.getBoot());
@@ -438,6 +455,7 @@ public final class RollbackDetector {
         }
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
+            recordersOf.put(from, batch.getRecorders());
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
             if (confirmed() && announcedParted.contains(from)) {
                 // The other peers must know before anything is promised to it.
@@ -653,7 +671,8 @@ public final class RollbackDetector {
         Set<Long> suspect = 2 * stopped.size() > ofPeers.size() ? Set.of() : stopped;
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
-                && history.getPairReports()
+                // After a loss of power there may be no map yet to count the holders by.
+                && (lostPower ? history.getPairReports() : history.getRecorders() == ownRecorders())
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
                 && (lostPower
@@ -692,6 +711,7 @@ public final class RollbackDetector {
                 .setBeat(beat)
                 .addAllAbsences(absences.all())
                 .setPairReports(hasPairReports())
+                .setRecorders(agreedRecorders())
                 .build();
         changed = true;
         logging = true;
@@ -752,6 +772,7 @@ public final class RollbackDetector {
     public void save(NodeRecord.Builder record, LongPredicate gone) {
         absences.forget(gone);
         progress.keySet().removeIf(gone::test);
+        recordersOf.keySet().removeIf(gone::test);
         record.addAllHearsay(hearsay.without(gone)).addAllPairReports(records.without(gone));
         record.setHistory(history).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
     }

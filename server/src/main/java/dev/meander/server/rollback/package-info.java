@@ -51,8 +51,9 @@
  *       partings.
  *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
  *       confirmed if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
- *       most one that is silent, and (c) no report still pairs it with a silent server. Reports must have been
- *       required at its last beat too, since the cluster may have grown or been upgraded since.
+ *       most one that is silent, and (c) no report still pairs it with a silent server. A quorum means nothing
+ *       among other servers, so (d) the recorders must be those of its last beat, and the voters that were in touch with
+ *       it then must have had the same.
  * </ol>
  *
  * Take an acknowledged write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
@@ -66,8 +67,11 @@
  * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server.
  *
  * <p>A loss of power must not need an operator, and is the limit below. So if most of the peers that answer stopped with
- * this server, the third voter counts all the same. If they all did, (b) is not needed, and a report counts for (c) only
- * if some recorder outlived it.
+ * this server, the third voter counts all the same. If they all did, (b) is not needed, a report counts for (c) only if
+ * some recorder outlived it, and (d) asks only that reports were required at its last beat.
+ *
+ * <p>The argument is about acknowledged writes. Replicas show a write to queries before that, so one that was seen and
+ * never acknowledged can be lost with an old copy.
  *
  * <h2>Several old copies</h2>
  *

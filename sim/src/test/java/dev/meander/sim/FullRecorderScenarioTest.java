@@ -1,0 +1,51 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Of six servers a zone is dead, so a pair report needs all four others. One of them is full, and holds no part of the write. */
+class FullRecorderScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+
+    private final Stage stage = new Stage(1, 6, Map.of("repair.after-ms", "600000"));
+
+    @Test
+    void aServerBelowItsReserveStillRecordsPairs() {
+        loseAZoneAfterFilling(false);
+        assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error()).isNull();
+    }
+
+    @Test
+    void aServerThatCannotWriteAtAllStopsNoOtherRange() {
+        loseAZoneAfterFilling(true);
+        KnownIssue.shows(
+                "has stopped taking writes",
+                () -> assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error())
+                        .isNull());
+    }
+
+    private void loseAZoneAfterFilling(boolean completely) {
+        List<Machine> all = stage.cluster.machines;
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.placeHomes(all.subList(0, 3));
+        stage.place(Stage.key(bike(0), PLACE), all.subList(0, 3));
+        stage.place(Key.CONTROL, all.subList(3, 6));
+        stage.world.runFor(5 * SECONDS);
+        all.get(3).drive.nearlyFull++;
+        all.get(3).drive.full += completely ? 1 : 0;
+        all.stream().filter(machine -> machine.zone().equals(all.get(2).zone())).forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+    }
+}
