@@ -17,6 +17,10 @@
     <module>storage</module>
     <module>index</module>
     <module>placement</module>
+    <module>replica</module>
+    <module>items</module>
+    <module>cluster</module>
+    <module>recovery</module>
     <module>server</module>
     <module>sim</module>
     <module>gateway</module>

@@ -7,33 +7,27 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>meander-server</artifactId>
-  <description>One server: replicas, leases, homes, ground and control</description>
+  <description>One server: puts its parts together, and hands each message to one of them</description>
   <dependencies>
     <dependency>
       <groupId>dev.meander</groupId>
-      <artifactId>meander-raft</artifactId>
+      <artifactId>meander-recovery</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
-      <artifactId>meander-storage</artifactId>
+      <artifactId>meander-items</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
-      <artifactId>meander-index</artifactId>
+      <artifactId>meander-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.meander</groupId>
-      <artifactId>meander-placement</artifactId>
+      <artifactId>meander-replica</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.meander</groupId>
-      <artifactId>meander-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

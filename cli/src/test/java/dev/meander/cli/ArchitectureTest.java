@@ -67,6 +67,7 @@ class ArchitectureTest {
     @Test
     void theServersPackagesHaveNoCycle() {
         slices().matching("dev.meander.server.(*)..").should().beFreeOfCycles().check(CODE);
+        slices().matching("dev.meander.server.(**)").should().beFreeOfCycles().check(CODE);
     }
 
     @Test

@@ -7,8 +7,8 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
-import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Replica;
 import java.util.HashSet;
 import java.util.Set;
 

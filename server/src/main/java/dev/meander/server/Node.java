@@ -24,17 +24,17 @@ import dev.meander.server.drop.DropService;
 import dev.meander.server.ground.Departures;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
-import dev.meander.server.home.HomeReads;
-import dev.meander.server.home.HomeState;
-import dev.meander.server.home.LocateService;
-import dev.meander.server.home.WriteService;
+import dev.meander.server.home.state.HomeReads;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.write.LocateService;
+import dev.meander.server.home.write.WriteService;
 import dev.meander.server.query.Queries;
 import dev.meander.server.query.QueryService;
 import dev.meander.server.query.ScanService;
-import dev.meander.server.range.RangeState;
-import dev.meander.server.range.Replica;
 import dev.meander.server.range.Replicas;
-import dev.meander.server.range.SavedState;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.store.SavedState;
 import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.server.restore.RestoreService;
@@ -72,7 +72,7 @@ public final class Node {
     private final NodeHost host;
     private final ClusterService cluster;
     private final MapService maps;
-    private final Reception reception;
+    private final RequestChecks requestChecks;
     private final Queries queries;
 
     /** Serves the reads that come to the loop itself. */
@@ -111,14 +111,14 @@ public final class Node {
                         saved.node().getCluster() != 0,
                         saved.node().getVersion()));
         shared.calls().setCluster(saved.node().getCluster());
-        this.reception = new Reception(shared, owner.callMonitor());
+        this.requestChecks = new RequestChecks(shared, owner.callMonitor());
         Owner stopping = stopFirst(owner);
         this.services = shared;
         Departures departures = new Departures(config.settings().memoryBytes());
         this.replicas = new Replicas(
                 shared, disk, saved, (span, meta) -> newState(shared, departures, span, meta), stopping::refuse);
         this.queries = new Queries(shared, replicas);
-        this.reads = queries.serviceOn(loop, replicas.strain::busy);
+        this.reads = queries.serviceOn(loop, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
@@ -217,7 +217,7 @@ public final class Node {
     }
 
     private void tick() {
-        if (reception.isClosed()) {
+        if (requestChecks.isClosed()) {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
@@ -232,15 +232,15 @@ public final class Node {
         relay.tick(loop.nanos());
         cluster.tick();
         maps.tick();
-        reception.setCluster(shownCluster());
-        reception.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
+        requestChecks.setCluster(shownCluster());
+        requestChecks.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
     }
 
     /** The handler runs on that thread. */
     private Link.Handler serveReadsOn(Loop thread) {
         QueryService service = queries.serviceOn(thread, () -> 0);
         return (link, message) -> {
-            Caller reply = reception.admit(link, message);
+            Caller reply = requestChecks.admit(link, message);
             if (reply != null && message.hasScan()) {
                 loop.execute(() -> scans.handle(
                         message.getScan(), reply.arrivedNanos(), page -> thread.execute(() -> reply.accept(page))));
@@ -251,11 +251,11 @@ public final class Node {
     }
 
     private void receive(Link link, Message message) {
-        reception.setCluster(shownCluster());
+        requestChecks.setCluster(shownCluster());
         if (shownCluster() == 0 && cluster.hearAsOutsider(link, message)) {
             return;
         }
-        Caller reply = reception.admit(link, message);
+        Caller reply = requestChecks.admit(link, message);
         if (reply == null) {
             return;
         }
@@ -322,7 +322,7 @@ public final class Node {
     }
 
     private void stop(Runnable tell) {
-        if (reception.close()) {
+        if (requestChecks.close()) {
             tell.run();
         }
     }

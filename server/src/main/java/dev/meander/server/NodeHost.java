@@ -12,10 +12,10 @@ import dev.meander.server.cluster.Host;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
-import dev.meander.server.home.WriteService;
-import dev.meander.server.range.Leadership;
-import dev.meander.server.range.Replica;
+import dev.meander.server.home.write.WriteService;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
@@ -192,12 +192,12 @@ final class NodeHost implements Host {
 
     @Override
     public double busy() {
-        return replicas.strain.busy();
+        return replicas.loadEstimator.busy();
     }
 
     @Override
     public double speed() {
-        return replicas.strain.speed();
+        return replicas.loadEstimator.speed();
     }
 
     @Override
@@ -213,7 +213,7 @@ final class NodeHost implements Host {
 
     @Override
     public void setCores(double cores) {
-        replicas.strain.setCores(cores);
+        replicas.loadEstimator.setCores(cores);
     }
 
     @Override

@@ -1,2 +1,2 @@
-/** One server: replicas, leases, homes, ground and control. */
+/** One server. {@link dev.meander.server.Node} puts its parts together, and hands each message to one of them. */
 package dev.meander.server;

@@ -9,7 +9,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
-import dev.meander.server.range.SavedState;
+import dev.meander.server.range.store.SavedState;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;

@@ -10,7 +10,7 @@ import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.query.QueryService;
-import dev.meander.server.range.Replica;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;

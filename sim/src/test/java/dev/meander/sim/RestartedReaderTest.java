@@ -11,7 +11,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
-import dev.meander.server.range.Replica;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Machine;

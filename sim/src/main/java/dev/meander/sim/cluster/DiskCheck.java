@@ -10,7 +10,7 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
 import dev.meander.server.ground.GroundRows;
-import dev.meander.server.home.HomeRow;
+import dev.meander.server.home.state.HomeRow;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;

@@ -6,7 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
-import dev.meander.server.range.SavedState;
+import dev.meander.server.range.store.SavedState;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
 import dev.meander.wire.LogEntry;

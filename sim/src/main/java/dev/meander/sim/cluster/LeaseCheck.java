@@ -6,7 +6,7 @@ import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Ids;
 import dev.meander.server.config.Setting;
-import dev.meander.server.range.Replica;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Members;

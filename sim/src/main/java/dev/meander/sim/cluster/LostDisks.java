@@ -10,7 +10,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.lease.MembershipLease;
-import dev.meander.server.range.SavedState;
+import dev.meander.server.range.store.SavedState;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;

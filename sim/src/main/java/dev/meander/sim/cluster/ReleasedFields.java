@@ -7,7 +7,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.io.Resources;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.GenericDescriptor;
-import dev.meander.server.range.Commands;
+import dev.meander.server.range.state.Commands;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.LogEntry;
 import dev.meander.wire.Message;

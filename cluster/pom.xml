@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.meander</groupId>
+    <artifactId>meander</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>meander-cluster</artifactId>
+  <description>Membership, the map, status and the control range</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-replica</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

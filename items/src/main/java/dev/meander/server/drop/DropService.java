@@ -1,0 +1,272 @@
+package dev.meander.server.drop;
+
+import com.google.common.base.Utf8;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.reconfig.Barriers;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropReply;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.DropStepRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the drops of the layers whose keys this server's homes lead, and sees that none of its homes stays closed. */
+public final class DropService {
+    static final int MAX_RUNS = 1024;
+    static final Failure TOO_MANY = Wire.failure(Failure.Code.OVERLOADED, "the server has too many drops in progress");
+
+    /** A caller hears how far its drop is after this long, well before its call would time out. */
+    static final long REPORT_NANOS = 250_000_000;
+
+    private static final long REMIND_NANOS = 1_000_000_000L;
+
+    private final Services services;
+    private final Replicas replicas;
+    private final DropSteps steps;
+    private final OwnerCalls calls;
+    private final Version2Drops version2;
+
+    /** By layer. */
+    private final Map<String, DropRun> runs = new LinkedHashMap<>();
+
+    private long remindedNanos;
+    private int reminders;
+
+    /** {@code logDone} has the home of that id log its finished changes now. */
+    public DropService(Services services, Replicas replicas, LongConsumer logDone) {
+        this.services = services;
+        this.replicas = replicas;
+        this.steps = new DropSteps(services, replicas, logDone);
+        this.calls = new OwnerCalls(services, this::handle);
+        this.version2 = new Version2Drops(calls);
+        this.remindedNanos = services.loop().nanos();
+    }
+
+    /** For a drop, or a step of one. */
+    public void handle(Message request, Consumer<Message.Builder> reply) {
+        if (request.hasDropStep()) {
+            steps.handle(request.getDropStep(), reply);
+            return;
+        }
+        String layer = request.getDrop().getLayer();
+        if (layer.isEmpty() || Utf8.encodedLength(layer) > ItemName.MAX_LAYER_BYTES) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
+            return;
+        }
+        Key key = LayerNames.homeKey(layer);
+        Replica replica = replicas.owning(key);
+        Leadership leader = replica == null ? null : replica.leadership().orElse(null);
+        if (replica == null || leader == null || !replica.replicated()) {
+            reply.accept(
+                    Message.newBuilder().setFailure(replica == null ? replicas.notHere(key) : replica.notLeader()));
+            return;
+        }
+        Call call =
+                new Call(new LayerHome(services, replicas.rollback, replica, leader, layer), request.getDrop(), reply);
+        // A deposed leader could give a stamp that a drop which has ended is above.
+        leader.confirm(() -> services.loop().execute(call::serve), () -> call.fail(replica.notLeader()));
+    }
+
+    public void tick(long nowNanos) {
+        boolean remind = nowNanos - remindedNanos >= REMIND_NANOS;
+        if (remind) {
+            remindedNanos = nowNanos;
+            reminders++;
+            runs.values().removeIf(DropRun::hasEnded);
+            version2.forgetEnded();
+        }
+        for (Replica replica : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            Leadership leader = replica.leadership().orElse(null);
+            if (leader == null || !replica.replicated()) {
+                continue;
+            }
+            for (Cut cut : ((HomeState) replica.state()).cuts().underWay()) {
+                String layer = cut.getDrop().getLayer();
+                Key ownKey = LayerNames.homeKey(layer);
+                if (cut.getRun() != 0 && replica.span().contains(ownKey)) {
+                    resume(new LayerHome(services, replicas.rollback, replica, leader, layer), cut);
+                } else if (remind && cut.getRun() != 0) {
+                    clearIfOver(replica.span().start(), cut);
+                } else if (remind) {
+                    calls.call(ownKey, reminders, Message.newBuilder().setDrop(cut.getDrop()), _ -> {});
+                }
+            }
+        }
+    }
+
+    private @Nullable DropRun running(String layer) {
+        DropRun run = runs.get(layer);
+        return run == null || run.hasEnded() ? null : run;
+    }
+
+    private DropRun resume(LayerHome home, Cut own) {
+        DropRun run = running(home.layer());
+        if (run == null) {
+            run = DropRun.resume(calls, home, own);
+            runs.put(home.layer(), run);
+        }
+        return run;
+    }
+
+    /** The layer's own home had the drop under way before this one closed. Once it has not, it never will again. */
+    private void clearIfOver(Key home, Cut cut) {
+        Key ownKey = LayerNames.homeKey(cut.getDrop().getLayer());
+        calls.call(ownKey, reminders, request(ownKey, DropStep.Kind.ASK, cut), reply -> {
+            DropStepReply own = reply.getDropStepReply();
+            // A split may have come before the answer.
+            if (Wire.span(own.getSpan()).contains(ownKey)
+                    && (!own.hasCut() || own.getCut().getCleared() != 0)) {
+                steps.handle(request(home, DropStep.Kind.CLEAR, cut).getDropStep(), _ -> {});
+            }
+        });
+    }
+
+    private Message.Builder request(Key key, DropStep.Kind kind, Cut cut) {
+        return Message.newBuilder()
+                .setDropStep(DropStepRequest.newBuilder()
+                        .setKey(Wire.of(key))
+                        .setSender(services.node())
+                        .setStep(DropStep.newBuilder()
+                                .setKind(kind)
+                                .setDrop(cut.getDrop())
+                                .setRun(cut.getRun())));
+    }
+
+    /** One request, which is answered when its drop is done or a moment has passed. */
+    private final class Call {
+        final LayerHome home;
+        final Drop drop;
+        final long restore;
+        final Consumer<Message.Builder> reply;
+        final long reportNanos = services.loop().nanos() + REPORT_NANOS;
+
+        Call(LayerHome home, Drop request, Consumer<Message.Builder> reply) {
+            this.home = home;
+            this.drop = request.toBuilder().clearRestore().build();
+            this.restore = request.getRestore();
+            this.reply = reply;
+        }
+
+        void serve() {
+            if (!home.isCurrent()) {
+                fail(home.replica().notLeader());
+            } else if (home.comesAfterRestore(drop, restore)) {
+                awaitRestoresEnd();
+            } else if (drop.getStamp() == 0) {
+                name();
+            } else if (!home.admits(drop)) {
+                fail(Wire.failure(Failure.Code.STALE_STAMP, "the drop's stamp is ahead of the server's clock"));
+            } else if (!drop.getCloses()) {
+                version2.join(drop, home, reply);
+            } else if (!home.isUpgraded()) {
+                fail(Wire.failure(Failure.Code.UNAVAILABLE, "this server has yet to hear of the cluster's upgrade"));
+            } else {
+                beginOrAwait();
+            }
+        }
+
+        /** The caller goes on under the name of the drop that has ended its restore, if that is still under way. */
+        private void awaitRestoresEnd() {
+            Cut other = home.cuts().underWay(home.layer());
+            if (other == null) {
+                done(0);
+            } else {
+                new Call(home, other.getDrop(), reply).serve();
+            }
+        }
+
+        /** A drop that is refused here has surely deleted nothing. */
+        private void name() {
+            Failure paused = Barriers.whyPaused(home.replica().descriptor());
+            if (paused != null) {
+                fail(paused);
+            } else {
+                answer(DropReply.newBuilder().setDrop(home.name()));
+            }
+        }
+
+        private void beginOrAwait() {
+            Cut standIn = home.cuts().doingWorkOf(drop);
+            Cut earlier = home.cuts().underWay(home.layer());
+            DropRun run = running(home.layer());
+            if (standIn != null) {
+                awaitEnd(standIn);
+            } else if (drop.getStamp() < home.state().forgotten()) {
+                fail(Wire.failure(Failure.Code.CONFLICT, "it was last asked for longer ago than notes.retention-ms"));
+            } else if (earlier != null && earlier.getRun() != 0) {
+                await(resume(home, earlier));
+            } else if (run != null) {
+                run.want(drop);
+                await(run);
+            } else {
+                runs.values().removeIf(DropRun::hasEnded);
+                if (runs.size() >= MAX_RUNS) {
+                    fail(TOO_MANY);
+                    return;
+                }
+                run = DropRun.begin(calls, home, drop);
+                runs.put(home.layer(), run);
+                await(run);
+            }
+        }
+
+        /** Of this drop, or of one that does its work. */
+        private void awaitEnd(Cut cut) {
+            if (cut.getCleared() == 0) {
+                await(resume(home, cut));
+            } else {
+                done(cut.getDrop().getId() == drop.getId() ? cut.getDeleted() : 0);
+            }
+        }
+
+        private void done(long deleted) {
+            answer(DropReply.newBuilder().setDrop(drop).setDone(true).setDeleted(deleted));
+        }
+
+        private void await(DropRun run) {
+            Runnable again = this::serve;
+            run.watch(again);
+            services.loop().schedule(Math.max(0, reportNanos - services.loop().nanos()), () -> {
+                if (run.unwatch(again)) {
+                    report(run);
+                }
+            });
+        }
+
+        /** A drop that waits to begin gets a new stamp, or it would in time be older than its home remembers. */
+        private void report(DropRun run) {
+            if (!home.isCurrent()) {
+                fail(home.replica().notLeader());
+                return;
+            }
+            boolean waits = home.cuts().doingWorkOf(drop) == null;
+            long stamp = waits ? Math.max(drop.getStamp(), home.nextStamp()) : drop.getStamp();
+            answer(run.progress().setDrop(drop.toBuilder().setStamp(stamp)));
+        }
+
+        private void answer(DropReply.Builder answer) {
+            reply.accept(Message.newBuilder().setDropReply(answer));
+        }
+
+        void fail(Failure failure) {
+            reply.accept(Message.newBuilder().setFailure(failure));
+        }
+    }
+}

@@ -1,0 +1,739 @@
+package dev.meander.server.ground;
+
+import static dev.meander.server.base.Counters.Event.NOTES_FORGOTTEN;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.index.Ground;
+import dev.meander.index.GroundIndex;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Rows;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.SharedLock;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Note;
+import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepReply.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items and notes of a ground range. At each key the higher version wins, so any step may come late or twice.
+ *
+ * <p>The range is <em>open</em> while its notes are in memory, and only then does it have {@link Pages} of items there.
+ */
+public final class GroundState implements RangeState {
+    private static final int PREFETCH_STEPS = 16;
+
+    /** Of the items that one entry sends on. The home repeats the steps that were past it. */
+    private static final int MAX_FORWARD_BYTES = 4 << 20;
+
+    private final Counters counters;
+    private final Departures departures;
+    private final SharedLock rowLock = new SharedLock();
+    private final NewItemFilter newItems = new NewItemFilter();
+    private Span span;
+    private final Pages pages;
+    private final PageReads pageReads;
+    private volatile boolean open;
+    private long openedNanos = Long.MIN_VALUE / 2;
+
+    /** Those who wait for the notes to be read. */
+    private final List<Runnable> opening = new ArrayList<>(0);
+
+    private @Nullable SplitSampler splitSampler;
+    private boolean counting;
+    private Notes notes;
+    private Completions completions = new Completions();
+    /** See {@code RangeMeta.notes_at_start}. */
+    private boolean notesAtStart;
+
+    private long items;
+    private long bytes;
+    private long keptBytes;
+    private long lastNote;
+    private long forgotten;
+    private long floor;
+    private final long floorWhenLost;
+
+    private final ErasedDrops erased;
+
+    private final RestoreFence fence;
+
+    /** In the entry that is being applied. */
+    private int forwardBytes;
+
+    /** Whether that entry asks for {@link KeptRows}. */
+    private boolean keeping;
+
+    /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link NewItemFilter}. */
+    private boolean blind;
+
+    public GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
+        this.span = span;
+        this.counters = counters;
+        this.departures = departures;
+        this.items = meta.getItems();
+        this.bytes = meta.getBytes();
+        this.lastNote = meta.getMark();
+        this.forgotten = meta.getForgotten();
+        this.floor = meta.getFloor();
+        this.floorWhenLost = meta.getFloorWhenLost();
+        this.erased = new ErasedDrops(meta);
+        this.fence = new RestoreFence(meta);
+        this.notesAtStart = meta.getNotesAtStart();
+        this.notes = new Notes(span.start());
+        this.pages = new Pages(span);
+        this.pageReads = new PageReads(pages, rowLock);
+    }
+
+    /** Held by the loop to apply an entry, and by a read for as long as it uses the index or the notes. */
+    public SharedLock rowLock() {
+        return rowLock;
+    }
+
+    /** While it is resident. */
+    public GroundIndex index() {
+        return pages.wholeIndex();
+    }
+
+    /** The page that has this key of the range, or else the absent keys around it. */
+    public Ground.Part partAt(Key key) {
+        return pages.partAt(key);
+    }
+
+    /**
+     * Whether the stored rows can stand for the absent keys in a search that finds none there that it wants: they have every
+     * change, and the notes of the items that have left are in memory.
+     */
+    public boolean isStoredBy(long durableCheckpoint) {
+        return open && pages.absentChangedIn() <= durableCheckpoint;
+    }
+
+    public boolean lacksAny(Span keys) {
+        return pages.firstAbsent(keys) != null;
+    }
+
+    /** On the loop. Reads the absent ones of these keys, and then runs the task, which must look whether they are there. */
+    public void fetch(List<Span> keys, Reads reads, Runnable then) {
+        if (open) {
+            pageReads.fetch(keys, reads, then);
+        } else {
+            open(reads, () -> {
+                if (open) {
+                    pageReads.fetch(keys, reads, then);
+                } else {
+                    then.run();
+                }
+            });
+        }
+    }
+
+    private void open(Reads reads, Runnable then) {
+        opening.add(then);
+        if (opening.size() > 1) {
+            return;
+        }
+        Notes stored = new Notes(span.start());
+        Loader loader = new Loader() {
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (Notes.isPage(name)) {
+                    stored.load(key, value);
+                }
+            }
+
+            @Override
+            public void install() {
+                if (!open) {
+                    rowLock.write(() -> notes = stored);
+                    open = true;
+                    openedNanos = reads.nanos();
+                }
+            }
+        };
+        Span first = Span.of(span.start());
+        reads.read(
+                List.of(notesAtStart || lastNote <= forgotten ? first : span), reads.bytesIn(first), 0, loader, () -> {
+                    List<Runnable> waiting = List.copyOf(opening);
+                    opening.clear();
+                    waiting.forEach(Runnable::run);
+                });
+    }
+
+    /** The notes that are not known to have been complete before that time. */
+    void forEachNoteSince(long nanos, long layerBits, ObjIntConsumer<NotePage> action) {
+        long complete = completions.completeBefore(nanos);
+        if (complete < lastNote) {
+            notes.forEachAfter(complete, layerBits, action);
+        }
+    }
+
+    /** The item at the key, which must not be absent, if there is one. */
+    public Fetched.Builder fetch(long cell, ItemName name) {
+        Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor);
+        byte[] row = pages.indexAt(cell, name).get(cell, name);
+        return row == null ? fetched : fetched.setItem(GroundRows.item(name, row));
+    }
+
+    /** Of the item at the key, which must not be absent; 0 if there is none. */
+    public long versionAt(long cell, ItemName name) {
+        return pages.indexAt(cell, name).version(cell, name);
+    }
+
+    /** For each of these names, its last note at any key, if that is above the version given. */
+    public Map<ItemName, Note> lastNotes(Map<ItemName, Long> after) {
+        return notes.last(after);
+    }
+
+    /** For a recovery, while it is resident. Notes that the item at this key, if any, should have had a later version. */
+    public void noteLostWrite(long cell, ItemName name, long version) {
+        byte[] row = index().get(cell, name);
+        if (row != null && Rows.version(row, 0) < version) {
+            double lat = Rows.lat(row, 0);
+            double lon = Rows.lon(row, 0);
+            Change.Builder stay = Change.newBuilder()
+                    .setOrigin(cell)
+                    .setCell(cell)
+                    .setLat(lat)
+                    .setLon(lon);
+            notes.add(++lastNote, name, stay.setVersion(version).build(), lat, lon, false);
+            notesAtStart = notes.areAtStart();
+        }
+    }
+
+    /** What a fetch says beside the note of an item that has left this place. */
+    public Fetched.Builder leftBehind(Place place, ItemName name) {
+        Fetched.Builder fetched = Fetched.newBuilder().setFloor(floor).setSearched(Wire.of(span));
+        byte[] row = departures.get(place.getCell(), name);
+        return row == null || Rows.version(row, 0) < place.getVersion()
+                ? fetched
+                : fetched.setDeparted(GroundRows.item(name, row));
+    }
+
+    @Override
+    public boolean needsRows(Command command) {
+        for (Change step : command.getSteps().getStepsList()) {
+            if (!isNewItem(step)) {
+                return true;
+            }
+        }
+        return !command.hasSteps();
+    }
+
+    @Override
+    public boolean prepare(Command command, Reads reads) {
+        List<Change> steps = command.getSteps().getStepsList();
+        blind = reads.isImporting() && command.hasSteps() && steps.stream().allMatch(Change::getFresh);
+        // Only the stragglers of an import need their pages. If their whole entry did, so would the next one, and all
+        // after.
+        List<Change> reading = !blind
+                ? steps
+                : steps.stream()
+                        .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))
+                        .toList();
+        if ((blind && reading.isEmpty()) || command.hasRestore()) {
+            return true;
+        }
+        if (!command.hasSteps() && !command.hasForget() && !command.hasSplit()) {
+            reads.loadWhole();
+            return false;
+        }
+        if (!open) {
+            open(reads, reads::wake);
+            return false;
+        }
+        if (command.hasSplit()) {
+            List<Key> starts = command.getSplit().getPartsList().stream()
+                    .map(part -> Wire.span(part).start())
+                    .toList();
+            return (splitSampler != null && splitSampler.hasMeasured(starts)) || count(starts, reads);
+        }
+        List<Key> keys = new ArrayList<>();
+        reading.forEach(step -> addKeys(step, keys));
+        List<Span> absent =
+                keys.stream().filter(key -> !pages.has(key)).map(Span::of).toList();
+        if (!absent.isEmpty()) {
+            keys.forEach(pages::pin);
+            pageReads.fetch(absent, reads, reads::wake);
+        }
+        return absent.isEmpty();
+    }
+
+    /** A patch that leads out of the range is answered with the whole item. */
+    @Override
+    public boolean mayHaveLargeResult(Command command) {
+        for (Change step : command.getSteps().getStepsList()) {
+            if (step.hasPatch()
+                    && step.hasOrigin()
+                    && !span.contains(ItemName.of(step.getName()).groundKey(step.getCell()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isNewItem(Change step) {
+        return newItems.admits(step) && step.getVersion() > floor;
+    }
+
+    /** Those of the range's keys that the step may read or write. */
+    private void addKeys(Change step, List<Key> keys) {
+        ItemName name = ItemName.of(step.getName());
+        Key to = name.groundKey(step.getCell());
+        Key from = name.groundKey(step.getOrigin());
+        if ((step.getArrive() || step.hasPatch()) && span.contains(to)) {
+            keys.add(to);
+        }
+        if ((step.hasOrigin() || !step.getArrive()) && span.contains(from)) {
+            keys.add(from);
+        }
+    }
+
+    @Override
+    public boolean prepareQuantiles(Reads reads) {
+        return (splitSampler != null && splitSampler.describes(items)) || count(List.of(span.start()), reads);
+    }
+
+    /** Begins a pass of a {@link SplitSampler} unless one is under way, and returns false. */
+    private boolean count(List<Key> starts, Reads reads) {
+        if (!counting) {
+            counting = true;
+            splitSampler = new SplitSampler(items, starts);
+            reads.read(List.of(span), 0, pages.changedIn(), splitSampler, () -> {
+                counting = false;
+                reads.wake();
+            });
+        }
+        return false;
+    }
+
+    @Override
+    public @Nullable Object apply(Command command, Changes changes) {
+        rowLock.lockWrite();
+        try {
+            long countBefore = pages.count();
+            long bytesBefore = pages.bytes();
+            Object result = applyLocked(command, changes);
+            items += pages.count() - countBefore;
+            bytes += pages.bytes() - bytesBefore;
+            if (pages.isWhole()) {
+                pages.changedWhole(changes.number());
+                recount();
+            }
+            return result;
+        } finally {
+            blind = false;
+            pages.unpin();
+            rowLock.unlockWrite();
+        }
+    }
+
+    private @Nullable Object applyLocked(Command command, Changes changes) {
+        if (command.hasForget()) {
+            forget(command.getForget(), changes);
+            return null;
+        }
+        if (command.hasRestore()) {
+            return fence.take(command.getRestore());
+        }
+        if (command.hasDrop()) {
+            DropStep step = command.getDrop();
+            erased.add(step);
+            LayerErasure erasure = new LayerErasure(step);
+            if (step.getDrop().getLayer().equals(LayerNames.RESTORE)) {
+                fence.endUpTo(erasure.highestVersion());
+            }
+            return erase(erasure, changes);
+        }
+        StepReply.Builder reply = StepReply.newBuilder();
+        forwardBytes = 0;
+        keeping = command.getSteps().getKeepDeparted();
+        List<Change> steps = command.getSteps().getStepsList();
+        for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
+            take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
+        }
+
+        return reply.setFloor(floor);
+    }
+
+    private void take(List<Change> steps, Changes changes, StepReply.Builder reply) {
+        ItemName[] names = new ItemName[steps.size()];
+        long[] cells = new long[names.length];
+        for (int i = 0; i < names.length; i++) {
+            Change step = steps.get(i);
+            names[i] = ItemName.of(step.getName());
+            cells[i] = StepService.cellOf(step);
+        }
+        if (blind) {
+            newItems.prefetch(names);
+        } else if (names.length > 2 && pages.isWhole()) {
+            index().prefetch(cells, names);
+        }
+        for (int i = 0; i < names.length; i++) {
+            Change step = steps.get(i);
+            if (blind) {
+                reply.addResults(importStep(names[i], step, changes));
+            } else if (step.hasPatch() || step.hasCheck()) {
+                reply.addResults(stepFromRow(names[i], step, changes, reply));
+            } else {
+                reply.addResults(step(names[i], step, changes));
+            }
+        }
+    }
+
+    /** Takes the step of a new item. Its key may be absent only if the {@link NewItemFilter} allows it. */
+    private Result importStep(ItemName name, Change step, Changes changes) {
+        Key key = name.groundKey(step.getCell());
+        if (!span.contains(key)) {
+            return Result.NOT_HERE;
+        }
+        boolean newItem = isNewItem(step);
+        boolean first = newItem && newItems.take(name, step);
+        if (!newItem || pages.has(key)) {
+            Result arrival = arrive(name, step, changes);
+            return arrival == Result.ARRIVED ? Result.DONE : arrival;
+        }
+        byte[] row = GroundRows.of(name, step);
+        changes.putRow(key, name.bytes(), row);
+        pages.changedAbsent(changes.number());
+        if (first) {
+            items++;
+            bytes += row.length - Rows.HEADER_BYTES;
+        }
+        return Result.DONE;
+    }
+
+    private Result step(ItemName name, Change step, Changes changes) {
+        newItems.saw(step);
+        if (step.getArrive()) {
+            Result arrival =
+                    span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
+            if (arrival != Result.ARRIVED) {
+                return arrival;
+            }
+        }
+        if (step.hasOrigin()) {
+            if (!span.contains(name.groundKey(step.getOrigin()))) {
+                return step.getArrive() ? Result.ARRIVED : Result.NOT_HERE;
+            }
+            depart(name, step, changes);
+        }
+        return Result.DONE;
+    }
+
+    /** Takes a step that needs the item as it was before: a check, or a patch. */
+    private Result stepFromRow(ItemName name, Change step, Changes changes, StepReply.Builder reply) {
+        long from = StepService.cellOf(step);
+        if (!span.contains(name.groundKey(from))) {
+            return Result.NOT_HERE;
+        }
+        byte[] row = pages.indexAt(from, name).get(from, name);
+        if (step.hasCheck()) {
+            return GroundRows.verdict(row, step);
+        }
+        boolean endsHere = span.contains(name.groundKey(step.getCell()));
+        if (row != null && Rows.version(row, 0) < step.getVersion()) {
+            Change whole = GroundRows.patched(row, step);
+            return endsHere ? step(name, whole, changes) : forward(whole, reply);
+        }
+        // The patch has been taken before, but perhaps under a newer version. Only its destination can tell.
+        if (!endsHere) {
+            return forward(step.toBuilder().clearOrigin().build(), reply);
+        }
+        GroundIndex destination = pages.indexAt(step.getCell(), name);
+        return destination.version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
+    }
+
+    private Result forward(Change step, StepReply.Builder reply) {
+        if (forwardBytes >= MAX_FORWARD_BYTES) {
+            return Result.NOT_HERE;
+        }
+        forwardBytes += step.getSerializedSize();
+        reply.addForwards(step);
+        return Result.FORWARD;
+    }
+
+    private Result arrive(ItemName name, Change step, Changes changes) {
+        long cell = step.getCell();
+        long held = pages.indexAt(cell, name).version(cell, name);
+        if (held == 0 && notes.newest(cell, name, step.getVersion()) != null) {
+            return Result.SUPERSEDED;
+        }
+        if (held >= step.getVersion()) {
+            return held == step.getVersion() ? Result.ARRIVED : Result.SUPERSEDED;
+        }
+        if (step.getVersion() <= floor) {
+            return Result.BELOW_FLOOR;
+        }
+        byte[] row = GroundRows.of(name, step);
+        pages.put(cell, name, row, changes.number());
+        changes.putRow(name.groundKey(cell), name.bytes(), row);
+        return Result.ARRIVED;
+    }
+
+    /** An empty key needs no note: this step has been taken before. */
+    private void depart(ItemName name, Change step, Changes changes) {
+        long cell = step.getOrigin();
+        byte[] row = pages.remove(cell, name, changes.number());
+        if (row == null) {
+            return;
+        }
+        if (Rows.version(row, 0) >= step.getVersion()) {
+            // So rare that putting it back is cheaper than always looking first.
+            pages.put(cell, name, row, changes.number());
+            return;
+        }
+        boolean keep = keeping && !step.getArrive() && !step.getDeleted();
+        if (keeping) {
+            KeptRows.deleteLast(cell, name, row, notes, changes);
+        }
+        if (keep) {
+            changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.getVersion()), row);
+            keptBytes += row.length;
+        }
+        notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
+        departures.add(cell, name, row, step.getVersion());
+        notesAtStart = notes.areAtStart();
+        changes.deleteRow(name.groundKey(cell), name.bytes());
+    }
+
+    /** The floor stands in for the notes of the items that go. */
+    private DropStepReply erase(LayerErasure erasure, Changes changes) {
+        erasure.apply(span, index(), changes);
+        erasure.deleteKeptRows(notes, changes);
+        floor = Math.max(floor, erasure.highestVersion());
+        recount();
+        return DropStepReply.newBuilder().setSpan(Wire.of(span)).build();
+    }
+
+    private void forget(long number, Changes changes) {
+        counters.add(NOTES_FORGOTTEN, Math.max(0, number - forgotten));
+        forgotten = Math.max(forgotten, number);
+        floor = Math.max(floor, notes.forgetUpTo(number, changes));
+        notesAtStart = notes.areAtStart();
+    }
+
+    @Override
+    public void save(Changes changes) {
+        notes.save(changes);
+    }
+
+    private void recount() {
+        items = index().count();
+        bytes = index().bytes();
+    }
+
+    @Override
+    public void progressed(long applied, long complete, long nowNanos) {
+        completions.applied(applied, lastNote);
+        completions.completed(complete, nowNanos);
+    }
+
+    @Override
+    public RangeMeta meta() {
+        return erased.describe(fence.describe(RangeMeta.newBuilder()))
+                .setItems(items)
+                .setBytes(bytes)
+                .setMark(lastNote)
+                .setForgotten(forgotten)
+                .setFloor(floor)
+                .setFloorWhenLost(floorWhenLost)
+                .setNotesAtStart(notesAtStart)
+                .build();
+    }
+
+    @Override
+    public boolean isInRestore() {
+        return fence.isRaised();
+    }
+
+    @Override
+    public long items() {
+        return items;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public boolean resident() {
+        return pages.isWhole();
+    }
+
+    @Override
+    public Loader loader() {
+        return new Loader() {
+            final IndexBuilder builder = new IndexBuilder();
+            final Notes loadedNotes = new Notes(span.start());
+            GroundIndex loaded = new GroundIndex();
+            long newest;
+
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (Notes.isPage(name)) {
+                    loadedNotes.load(key, value);
+                } else if (GroundRows.isItem(name)) {
+                    builder.add(key, name, value);
+                    newest = Math.max(newest, Rows.version(value, 0));
+                }
+            }
+
+            @Override
+            public void end() {
+                loadedNotes.forEachAfter(
+                        0, NotePage.ALL_LAYERS, (page, end) -> newest = Math.max(newest, page.version(end)));
+                loaded = builder.build();
+            }
+
+            @Override
+            public long memoryBytes() {
+                return builder.memoryBytes();
+            }
+
+            @Override
+            public void install() {
+                adopt(loaded, loadedNotes, newest);
+            }
+        };
+    }
+
+    private void adopt(GroundIndex all, Notes allNotes, long newest) {
+        newItems.reset(newest);
+        pageReads.cancel();
+        pages.setWhole(all);
+        notes = allNotes;
+        open = true;
+        recount();
+    }
+
+    @Override
+    public void evict() {
+        pageReads.cancel();
+        pages.clear();
+        newItems.shrink();
+        notes = new Notes(span.start());
+        open = false;
+    }
+
+    @Override
+    public boolean mayEvict(Shortage shortage) {
+        return pages.mayClear(shortage)
+                && pageReads.isIdle()
+                && opening.isEmpty()
+                && !counting
+                && !shortage.spares(openedNanos);
+    }
+
+    @Override
+    public int shed(long wantedBytes, Shortage shortage) {
+        if (pages.isEmpty()) {
+            return 0;
+        }
+        rowLock.lockWrite();
+        try {
+            return pages.shed(wantedBytes, shortage);
+        } finally {
+            rowLock.unlockWrite();
+        }
+    }
+
+    @Override
+    public long memoryBytes() {
+        return pages.memoryBytes() + notes.memoryBytes() + newItems.memoryBytes();
+    }
+
+    @Override
+    public long noteBytes() {
+        return notes.memoryBytes();
+    }
+
+    @Override
+    public long keptBytes() {
+        return keptBytes;
+    }
+
+    @Override
+    public boolean isKept(byte[] rowName) {
+        return KeptRows.isKept(rowName);
+    }
+
+    @Override
+    public void beginSplit(List<Key> cuts, Changes changes) {
+        notes.divide(cuts, changes);
+    }
+
+    @Override
+    public RangeState splitOff(Key from, Changes changes) {
+        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters, departures);
+        boolean resident = splitSampler == null || !splitSampler.hasPart(from);
+        span = new Span(span.start(), from);
+        pageReads.cancel();
+        pages.splitOff(from, right.pages);
+        right.notes = notes.splitOff(from, changes);
+        right.open = true;
+        right.notesAtStart = true;
+        notesAtStart = true;
+        newItems.shrink();
+        right.newItems.reset(newItems.newestSeen());
+        right.completions = completions.inherited();
+        if (resident) {
+            splitSampler = null;
+            recount();
+            right.recount();
+        } else {
+            SplitSampler.Size size = requireNonNull(splitSampler).takePart(from);
+            splitSampler = splitSampler.hasOnePart() ? null : splitSampler;
+            right.items = size.items;
+            right.bytes = size.bytes;
+            items -= size.items;
+            bytes -= size.bytes;
+        }
+        return right;
+    }
+
+    @Override
+    public void takeOver(RangeState lower, RangeState higher) {
+        GroundState left = (GroundState) lower;
+        GroundState right = (GroundState) higher;
+        left.index().absorb(right.index());
+        left.newItems.shrink();
+        right.newItems.shrink();
+        adopt(
+                left.index(),
+                left.notes.mergedWith(right.notes),
+                Math.max(left.newItems.newestSeen(), right.newItems.newestSeen()));
+        pages.changedWhole(Math.max(left.pages.changedIn(), right.pages.changedIn()));
+        keptBytes = left.keptBytes + right.keptBytes;
+        completions = left.completions.mergedWith(left.lastNote, right.completions, right.lastNote);
+    }
+
+    @Override
+    public List<Key> quantiles(int parts) {
+        return resident()
+                ? index().quantiles(parts)
+                : requireNonNull(splitSampler).quantiles(parts);
+    }
+
+    @Override
+    public long unforgottenMark() {
+        return lastNote > forgotten ? lastNote : 0;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.meander.server.ground;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.index.GroundIndex;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Rows;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.storage.Changes;
+import dev.meander.wire.DropStep;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The ground's step of a drop: removes each item of the layer that its cut covers. They leave no notes. */
+final class LayerErasure {
+    private final String layer;
+
+    /** By the first cell of each part of the homes. Only a drop of version 2 has more than one. */
+    private final NavigableMap<Long, Long> cuts = new TreeMap<>();
+
+    /** The notes up to this version may keep a row from before the cut. */
+    private final long keptUpTo;
+
+    LayerErasure(DropStep step) {
+        layer = step.getDrop().getLayer();
+        if (step.getRun() != 0) {
+            cuts.put(Key.FIRST_HOME.cell(), step.getVersion());
+        }
+        step.getCutsList().forEach(cut -> cuts.put(cut.getFrom(), cut.getVersion()));
+        keptUpTo = step.getRun() != 0 ? step.getVersion() : Long.MAX_VALUE;
+    }
+
+    /** No item that it removes is newer. */
+    long highestVersion() {
+        return Collections.max(cuts.values());
+    }
+
+    void deleteKeptRows(Notes notes, Changes changes) {
+        byte[] bytes = layer.getBytes(StandardCharsets.UTF_8);
+        notes.forEachAfter(0, NotePage.layerBit(bytes, 0, bytes.length), (page, end) -> {
+            if (page.keepsRow(end)
+                    && page.version(end) <= keptUpTo
+                    && page.name(end).layer().equals(layer)) {
+                KeptRows.delete(page, end, changes);
+            }
+        });
+    }
+
+    /** Throws the layer's whole tree away, and puts back any items that have been written since the cut. */
+    void apply(Span span, GroundIndex index, Changes changes) {
+        boolean cull = index.count(layer) > index.count() / RangeState.CULL_ONE_IN;
+        if (cull) {
+            changes.cullRows(span, LayerNames.prefix(layer));
+        }
+        byte[] layerBytes = layer.getBytes(StandardCharsets.UTF_8);
+        index.removeLayer(layer, cull ? Collections.min(cuts.values()) : 0, (row, cell) -> {
+            ItemName name = ItemName.of(
+                    layerBytes, Arrays.copyOfRange(row, Rows.HEADER_BYTES, Rows.HEADER_BYTES + Rows.idBytes(row, 0)));
+            boolean stays = Rows.version(row, 0)
+                    > cuts.floorEntry(name.homeKey().cell()).getValue();
+            if (stays) {
+                index.put(cell, name, row);
+            }
+            if (stays && cull) {
+                changes.putRow(name.groundKey(cell), name.bytes(), row);
+            } else if (!stays && !cull) {
+                changes.deleteRow(name.groundKey(cell), name.bytes());
+            }
+        });
+    }
+}

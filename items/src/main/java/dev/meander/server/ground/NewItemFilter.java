@@ -1,0 +1,70 @@
+package dev.meander.server.ground;
+
+import dev.meander.protocol.Fingerprints;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which steps a ground range can take without its rows: those of new items, newer than all that the rows held when
+ * they were last in memory. Such an item's key is empty, or holds what another copy of the same step has put there. Any
+ * later change of the item needs the rows, and its version then rules out a late copy.
+ */
+final class NewItemFilter {
+    /** No row or note is newer, but for the rows in {@link #taken}. Unknown until the rows have been read once. */
+    private long newestSeen = Long.MAX_VALUE;
+
+    private long newestTaken;
+    /** The names of the steps taken without the rows, so that a repeated one is not counted twice. */
+    private @Nullable Fingerprints taken;
+
+    long newestSeen() {
+        return newestSeen;
+    }
+
+    /** The rows are in memory, and this is their highest version or above it. */
+    void reset(long newest) {
+        newestSeen = newest;
+        newestTaken = 0;
+        taken = null;
+    }
+
+    /** For a step that is taken in the usual way. It may end an item's life, and the name may then be new again. */
+    void saw(Change step) {
+        if (taken != null) {
+            shrink();
+        }
+        newestSeen = Math.max(newestSeen, step.getVersion());
+    }
+
+    boolean admits(Change step) {
+        return step.getFresh() && step.getVersion() > newestSeen;
+    }
+
+    /** Has the cache misses of taking these overlap. */
+    void prefetch(ItemName[] names) {
+        if (taken != null) {
+            for (ItemName name : names) {
+                taken.prefetch(name.hash());
+            }
+        }
+    }
+
+    /** For a step that it admits. False if it has been taken before. */
+    boolean take(ItemName name, Change step) {
+        if (taken == null) {
+            taken = new Fingerprints(0);
+        }
+        newestTaken = Math.max(newestTaken, step.getVersion());
+        return taken.add(name.hash());
+    }
+
+    /** Frees its memory. A copy of a step that it has taken will then need the rows. */
+    void shrink() {
+        reset(Math.max(newestSeen, newestTaken));
+    }
+
+    long memoryBytes() {
+        return taken == null ? 0 : taken.memoryBytes();
+    }
+}

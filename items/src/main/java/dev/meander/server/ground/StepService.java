@@ -1,0 +1,267 @@
+package dev.meander.server.ground;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepReplyOrBuilder;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the steps that homes send to a ground range, in one entry a batch, and replies once they are complete, even if they changed nothing.
+ */
+public final class StepService {
+    private static final long SURVEY_NANOS = 200_000_000;
+    /** An entry takes no more calls once it has this much. */
+    private static final int FULL_BYTES = 256 << 10;
+
+    private record Call(StepRequest request, Consumer<Message.Builder> reply) {}
+
+    /** The calls that will share an entry. */
+    private static final class Gathering {
+        final List<Call> calls = new ArrayList<>(4);
+        int bytes;
+    }
+
+    private final Services services;
+    private final Replicas replicas;
+    private final Map<Long, Gathering> byRange = new HashMap<>();
+    private long surveyedNanos = Long.MIN_VALUE / 2;
+    private boolean allWritable;
+
+    /** For one range. Once all together have too many notes, only those that have few may get more. */
+    private long mostNoteBytes = Long.MAX_VALUE;
+
+    /** Of the items in results that wait for their entries to be complete. */
+    private long forwardedBytes;
+
+    public StepService(Services services, Replicas replicas) {
+        this.services = services;
+        this.replicas = replicas;
+    }
+
+    /** The key whose owner must take this step. */
+    public static Key keyOf(Change step) {
+        return ItemName.of(step.getName()).groundKey(cellOf(step));
+    }
+
+    /** The cell of {@link #keyOf}. */
+    public static long cellOf(Change step) {
+        return !step.getArrive() || (step.hasPatch() && step.hasOrigin()) ? step.getOrigin() : step.getCell();
+    }
+
+    /** The step that follows when the change has arrived, and its origin is in another range. */
+    public static Change departureOf(Change change) {
+        return change.toBuilder()
+                .clearArrive()
+                .clearValue()
+                .clearAttributes()
+                .clearPatch()
+                .build();
+    }
+
+    public void handle(StepRequest request, Consumer<Message.Builder> reply) {
+        long range = request.getRange();
+        Call call = new Call(request, reply);
+        if (request.getStepsCount() == 0) {
+            take(range, List.of(call));
+            return;
+        }
+        replicas.rollback.hear(request.getDisksList());
+        if (replicas.rollback.isOldCopy(request.getSender(), request.getDisksList())) {
+            refuse(
+                    List.of(call),
+                    Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
+            return;
+        }
+        Gathering gathering = byRange.get(range);
+        if (gathering == null || gathering.bytes >= FULL_BYTES) {
+            gathering = gather(range);
+        }
+        gathering.calls.add(call);
+        gathering.bytes += request.getSerializedSize();
+    }
+
+    private Gathering gather(long range) {
+        Gathering gathering = new Gathering();
+        byRange.put(range, gathering);
+        replicas.batcher.add(() -> {
+            byRange.remove(range, gathering);
+            take(range, gathering.calls);
+        });
+        return gathering;
+    }
+
+    private void take(long range, List<Call> calls) {
+        Replica replica = replicas.get(range);
+        if (replica == null || replica.kind() != RangeKind.GROUND) {
+            calls.forEach(call -> refuse(List.of(call), replicas.notHere(Wire.key(call.request.getKey()))));
+            return;
+        }
+        Leadership leader = replica.leadership().orElse(null);
+        if (leader != null && leader.holdWhileFrozen(() -> replicas.beforeFlush(() -> take(range, calls)))) {
+            return;
+        }
+        if (leader == null) {
+            refuse(calls, replica.notLeader());
+            return;
+        }
+        Failure obstacle = leader.obstacle();
+        if (obstacle == null) {
+            log(replica, leader, calls);
+        } else {
+            refuse(calls, obstacle);
+        }
+    }
+
+    private void log(Replica replica, Leadership leader, List<Call> calls) {
+        StepRequest.Builder all = StepRequest.newBuilder();
+        for (Call call : calls) {
+            all.addAllSteps(call.request.getStepsList());
+            leader.addHearsay(call.request.getDisksList());
+            for (Change step : call.request.getStepsList()) {
+                if (!step.getBackground()) {
+                    leader.recordWrite(keyOf(step));
+                }
+            }
+        }
+        if (all.getStepsCount() == 0) {
+            answer(replica, calls, StepReply.newBuilder());
+            return;
+        }
+        all.setKeepDeparted(true);
+        Entry entry = new Entry(replica, calls);
+        if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
+            entry.lost();
+        }
+    }
+
+    /** Gives each call its part of the entry's results. */
+    private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
+        int next = 0;
+        int forwards = 0;
+        List<DiskProgress> disks = calls.stream().anyMatch(call -> call.request.getDisksCount() > 0)
+                ? replicas.rollback.progressOf(List.of(replica.raft().members()))
+                : List.of();
+        for (Call call : calls) {
+            StepReply.Builder part =
+                    StepReply.newBuilder().setFloor(all.getFloor()).addAllDisks(disks);
+            for (int i = 0; i < call.request.getStepsCount(); i++) {
+                StepReply.Result result = all.getResults(next++);
+                part.addResults(result);
+                if (result == StepReply.Result.FORWARD) {
+                    part.addForwards(all.getForwards(forwards++));
+                }
+            }
+            call.reply.accept(withHints(call.request, replica, part));
+        }
+    }
+
+    private static void refuse(List<Call> calls, Failure failure) {
+        calls.forEach(call -> call.reply.accept(Message.newBuilder().setFailure(failure)));
+    }
+
+    /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */
+    private Message.Builder withHints(StepRequest request, Replica replica, StepReply.Builder reply) {
+        if (request.getGeneration() != replica.descriptor().getGeneration()) {
+            Set<RangeHint> hints = new LinkedHashSet<>(Set.of(replica.hint()));
+            addRoute(Wire.key(request.getKey()), hints);
+            request.getStepsList().forEach(step -> addRoute(keyOf(step), hints));
+            reply.addAllHints(hints);
+        }
+        survey();
+        reply.setAllWritable(allWritable).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        return Message.newBuilder().setStepReply(reply);
+    }
+
+    private void survey() {
+        long now = services.loop().nanos();
+        if (now - surveyedNanos > SURVEY_NANOS) {
+            surveyedNanos = now;
+            Collection<Replica> ground = replicas.overlapping(Span.GROUND);
+            long room = services.settings().noteBytes();
+            boolean full = ground.stream()
+                            .mapToLong(replica -> replica.state().noteBytes())
+                            .sum()
+                    > room;
+            mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
+            allWritable = !full && ground.stream().allMatch(Replica::seemsWritable);
+        }
+    }
+
+    private void addRoute(Key key, Set<RangeHint> hints) {
+        ClusterMap.Route route = services.map().route(key);
+        if (route != null) {
+            hints.add(route.hint());
+        }
+    }
+
+    /** Calls that have been proposed together. */
+    private final class Entry implements Leadership.Outcome {
+        private final Replica replica;
+        private final List<Call> calls;
+        private long heldBytes;
+
+        Entry(Replica replica, List<Call> calls) {
+            this.replica = replica;
+            this.calls = calls;
+        }
+
+        /** Items for which there is no room are let go, and their homes repeat the steps. */
+        @Override
+        public void applied(@Nullable Object result) {
+            StepReply.Builder reply = (StepReply.Builder) requireNonNull(result);
+            if (reply.getForwardsCount() == 0) {
+                return;
+            }
+            if (forwardedBytes < services.settings().heap().forwardedItems()) {
+                heldBytes = reply.getForwardsList().stream()
+                        .mapToLong(Change::getSerializedSize)
+                        .sum();
+                forwardedBytes += heldBytes;
+                return;
+            }
+            reply.clearForwards();
+            for (int i = 0; i < reply.getResultsCount(); i++) {
+                if (reply.getResults(i) == StepReply.Result.FORWARD) {
+                    reply.setResults(i, StepReply.Result.NOT_HERE);
+                }
+            }
+        }
+
+        @Override
+        public void accept(@Nullable Object result) {
+            forwardedBytes -= heldBytes;
+            answer(replica, calls, (StepReply.Builder) requireNonNull(result));
+        }
+
+        void lost() {
+            forwardedBytes -= heldBytes;
+            refuse(calls, replica.notLeader());
+        }
+    }
+}

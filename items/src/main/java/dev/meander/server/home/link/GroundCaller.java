@@ -1,0 +1,330 @@
+package dev.meander.server.home.link;
+
+import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
+import dev.meander.server.base.Services;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.admission.WriteBudget;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Change;
+import dev.meander.wire.DiskProgress;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the steps of this server's homes to ground ranges, and says whether a range can take another write. */
+public final class GroundCaller {
+    /** Shorter than a range's own word holds, since a follower is slower than its leader to notice a lost majority. */
+    private static final long ALL_WRITABLE_NANOS = 2_000_000_000L;
+
+    private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
+
+    public interface Sender {
+        /** A step that nobody waits for is dropped. */
+        boolean isWaiting();
+
+        void stepped(StepReply.Result result, long floor);
+    }
+
+    record Step(Key key, Change change, Sender sender, long beganNanos) {}
+
+    private final Services services;
+    private final Replicas replicas;
+    private final StepService local;
+    public final WriteBudget room;
+    final Forwarding forwarding;
+    private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
+    /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
+    private final Map<Long, Long> allWritableNanos = new HashMap<>();
+
+    private final Map<Long, GroundLink> links = new LinkedHashMap<>();
+    private final List<GroundTarget> due = new ArrayList<>();
+    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private boolean flushDue;
+
+    public GroundCaller(Services services, Replicas replicas, StepService local, WriteBudget room) {
+        this.services = services;
+        this.replicas = replicas;
+        this.local = local;
+        this.room = room;
+        this.forwarding =
+                new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route, this::isDown);
+    }
+
+    /**
+     * Finds out whether the ranges of a write's keys can take it, at once if that can be told. The verdict is null if so.
+     */
+    public void check(@Nullable Key key, @Nullable Key other, Consumer<@Nullable Failure> verdict) {
+        if (key == null && other == null) {
+            verdict.accept(null);
+        } else if (key == null) {
+            check(other, null, verdict);
+        } else {
+            ClusterMap.Route route = services.map().route(key);
+            boolean single = other == null || (route != null && route.span().contains(other));
+            checkRange(
+                    key,
+                    route,
+                    single
+                            ? verdict
+                            : failure -> {
+                                if (failure == null) {
+                                    check(other, null, verdict);
+                                } else {
+                                    verdict.accept(failure);
+                                }
+                            });
+        }
+    }
+
+    private void checkRange(Key key, ClusterMap.@Nullable Route route, Consumer<@Nullable Failure> verdict) {
+        long now = services.loop().nanos();
+        GroundTarget target = existingTarget(route);
+        Failure refusal = target == null ? null : target.admit(now);
+        if (target != null && refusal != null && target.isUnconfirmed(refusal)) {
+            route(new Probe(key, now, failure -> verdict.accept(failure == null ? refusal : failure)));
+        } else if (refusal != null || heardLately(route, target, now)) {
+            verdict.accept(refusal);
+        } else {
+            route(new Probe(key, now, verdict));
+        }
+    }
+
+    /** Why no write should join those that wait for the key's range, or null. */
+    public @Nullable Failure admit(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null ? null : target.admit(services.loop().nanos());
+    }
+
+    /** After a {@link #check}: why no item should leave this key now, or null. Its note would stay for the retention time. */
+    public @Nullable Failure admitDeparture(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null || !target.hasTooManyNotes()
+                ? null
+                : Overload.refuse(
+                        services.counters(),
+                        WRITES_GROUND_BEHIND,
+                        describeOwner(key)
+                                + " has no memory for more moves and deletes until it has forgotten earlier ones");
+    }
+
+    /** See {@link GroundTarget#isRefusing}. */
+    public boolean isRefusing(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target != null && target.isRefusing();
+    }
+
+    private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
+        return route == null ? null : targets.get(route.range().getId());
+    }
+
+    private boolean isDown(long range) {
+        GroundTarget target = targets.get(range);
+        return target != null && target.isDown();
+    }
+
+    public void send(Key key, Change change, Sender sender) {
+        forwarding.send(new Step(key, change, sender, services.loop().nanos()));
+    }
+
+    boolean isCatchingUp() {
+        return replicas.loadEstimator.isCatchingUp();
+    }
+
+    long explainedNanos() {
+        return replicas.loadEstimator.explainedNanos();
+    }
+
+    public String describeOwner(Key key) {
+        ClusterMap.Route route = services.map().route(key);
+        return route == null ? "a range" : "range " + route.range().getId();
+    }
+
+    public void tick(long nowNanos) {
+        forwarding.tick();
+        targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
+        allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
+        links.values().removeIf(link -> link.isForgotten(nowNanos));
+        List.copyOf(links.values()).forEach(link -> link.tick(nowNanos));
+        List.copyOf(targets.values()).forEach(target -> target.tick(nowNanos));
+    }
+
+    void route(Step step) {
+        if (step.sender.isWaiting()) {
+            GroundTarget target = target(step.key);
+            if (target == null) {
+                services.loop().schedule(UNROUTED_RETRY_NANOS, () -> route(step));
+            } else {
+                target.add(step);
+            }
+        }
+    }
+
+    /** See {@link Admission#invite}. */
+    public boolean invite(Key key) {
+        GroundTarget target = existingTarget(services.map().route(key));
+        return target == null || target.invite();
+    }
+
+    void route(Probe probe) {
+        GroundTarget target = target(probe.key);
+        if (target != null) {
+            target.add(probe);
+        } else if (services.loop().nanos() - probe.beganNanos
+                < services.map().failover().electionNanos()) {
+            services.loop().schedule(UNROUTED_RETRY_NANOS, () -> route(probe));
+        } else {
+            probe.verdict.accept(Wire.failure(Failure.Code.UNAVAILABLE, "no range is known to own that ground"));
+        }
+    }
+
+    void flushSoon(GroundTarget target) {
+        due.add(target);
+        flushSoon();
+    }
+
+    void flushSoon(GroundLink link) {
+        dueLinks.add(link);
+        flushSoon();
+    }
+
+    /** The link to a server of this range. Null for this server, which needs none. */
+    @Nullable
+    GroundLink link(long node, Members range) {
+        if (node == services.node()) {
+            return null;
+        }
+        GroundLink link = links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
+        link.wantedFor(range);
+        return link;
+    }
+
+    void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
+        List<Replica> homes = homesOf(request.getStepsList());
+        request.addAllDisks(replicas.rollback.progressOf(
+                homes.stream().map(home -> home.raft().members()).toList()));
+        Consumer<Message> heard = reply -> {
+            List<DiskProgress> disks = reply.getStepReply().getDisksList();
+            replicas.rollback.hear(disks);
+            homes.forEach(home -> home.leadership().ifPresent(leader -> leader.addHearsay(disks)));
+            onReply.accept(reply);
+        };
+        if (link == null) {
+            local.handle(request.build(), reply -> replicas.beforeFlush(() -> heard.accept(reply.build())));
+            return;
+        }
+        long sentNanos = services.loop().nanos();
+        link.call(request, stepBytes, reply -> {
+            allWritableNanos.compute(
+                    link.node, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
+            heard.accept(reply);
+        });
+    }
+
+    private List<Replica> homesOf(List<Change> steps) {
+        return steps.stream()
+                .map(step -> replicas.owning(ItemName.of(step.getName()).homeKey()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */
+    List<Long> relaysTo(long node, Members neighbours) {
+        List<Long> near = usableRelays(neighbours, node);
+        List<Long> own = replicas.overlapping(Span.HOMES).stream()
+                .filter(home -> home.leadership().isPresent())
+                .findFirst()
+                .map(home -> usableRelays(home.descriptor().getMembers(), node))
+                .orElse(List.of());
+        return IntStream.range(0, Math.max(near.size(), own.size()))
+                .boxed()
+                .flatMap(i ->
+                        Stream.of(near, own).filter(some -> i < some.size()).map(some -> some.get(i)))
+                .distinct()
+                .toList();
+    }
+
+    /** The servers that this one reaches only through others. */
+    public List<Long> detoured() {
+        return links.values().stream()
+                .filter(link -> link.detour.isNeeded())
+                .map(link -> link.node)
+                .toList();
+    }
+
+    private List<Long> usableRelays(Members members, long to) {
+        return members.getVotersList().stream()
+                .map(Ids::nodeOf)
+                .filter(node -> {
+                    GroundLink link = links.get(node);
+                    return node != to && node != services.node() && (link == null || link.mayRelay());
+                })
+                .toList();
+    }
+
+    private boolean heardLately(ClusterMap.@Nullable Route route, @Nullable GroundTarget target, long nowNanos) {
+        if (target != null && target.heardLately(nowNanos)) {
+            return true;
+        }
+        Long writable = route == null ? null : allWritableNanos.get(route.hint().getLeader());
+        return writable != null && nowNanos - writable < ALL_WRITABLE_NANOS;
+    }
+
+    private @Nullable GroundTarget target(Key key) {
+        ClusterMap.Route route = services.map().route(key);
+        if (route == null) {
+            return null;
+        }
+        GroundTarget target = targets.get(route.range().getId());
+        if (target == null) {
+            target = new GroundTarget(services, this, route.hint(), key);
+            targets.put(route.range().getId(), target);
+        }
+        target.follow(route.hint());
+        return target;
+    }
+
+    private void flushSoon() {
+        if (!flushDue) {
+            flushDue = true;
+            replicas.beforeFlush(this::flush);
+        }
+    }
+
+    private void flush() {
+        List<GroundTarget> flushing = List.copyOf(due);
+        due.clear();
+        flushing.forEach(GroundTarget::flush);
+        List<GroundLink> used = List.copyOf(dueLinks);
+        dueLinks.clear();
+        used.forEach(GroundLink::flush);
+        flushDue = false;
+        if (!due.isEmpty() || !dueLinks.isEmpty()) {
+            flushSoon();
+        }
+    }
+}

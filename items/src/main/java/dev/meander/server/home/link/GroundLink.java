@@ -1,0 +1,247 @@
+package dev.meander.server.home.link;
+
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.transport.Detour;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Carries the calls of this server's homes to one other server, for all its ranges. While that server is behind with
+ * its reading they go in spaced bursts, which share their packets. While it is silent only pings go.
+ */
+final class GroundLink implements Detour.Traveller {
+    /** What a packet and a further call in it cost their receiver, in bytes of steps. */
+    private static final int PACKET_BYTES = 2048;
+
+    private static final int CALL_BYTES = 256;
+    private static final long WATCH_NANOS = 500_000_000;
+    private static final long SEEK_NANOS = 600_000_000;
+    private static final long MIN_PING_GAP_NANOS = 100_000_000;
+    private static final long MAX_PING_GAP_NANOS = 1_000_000_000L;
+    private static final long WANTED_NANOS = 1_000_000_000L;
+    private static final long FORGET_NANOS = 60_000_000_000L;
+
+    private record Question(StepRequest.Builder request, Consumer<Message> onReply) {}
+
+    final long node;
+    final Detour detour;
+
+    private final Services services;
+    private final GroundCaller caller;
+    private final LinkWindow window = new LinkWindow();
+    private final Map<LinkWindow.Sent, Consumer<Message>> awaited = new LinkedHashMap<>();
+    private final List<Question> questions = new ArrayList<>();
+    private final Set<GroundTarget> waiting = new LinkedHashSet<>();
+    /** Those of some range on the server, which are likely to reach it. */
+    private Members neighbours = Members.getDefaultInstance();
+
+    private long wantedNanos;
+    private long pingedNanos = Long.MIN_VALUE / 2;
+    /** The bytes for each range in the burst that the next flush sends, or 0 if there is none. */
+    private long share;
+
+    private boolean sentInFlush;
+    private long wakeNanos = Long.MAX_VALUE;
+
+    GroundLink(Services services, GroundCaller caller, long node) {
+        this.services = services;
+        this.caller = caller;
+        this.node = node;
+        this.detour = new Detour(services, node, this);
+        window.shareAmong(services.map().serverCount());
+    }
+
+    void wantedFor(Members members) {
+        long now = services.loop().nanos();
+        if (window.isSilent(now) && isUntested(now) && now - wantedNanos > WANTED_NANOS && awaited.isEmpty()) {
+            // Or a server that has long been back would count against a range's majority without being asked.
+            window.reset();
+        }
+        neighbours = members;
+        wantedNanos = now;
+    }
+
+    @Override
+    public boolean isSilent() {
+        return window.isSilent(services.loop().nanos());
+    }
+
+    @Override
+    public void rerouted() {
+        window.reset();
+        List.copyOf(awaited.keySet()).forEach(this::giveUp);
+        wake();
+    }
+
+    boolean mayRelay() {
+        return detour.isDirect() && (!isSilent() || isUntested(services.loop().nanos()));
+    }
+
+    /** A silence that has not been tested lately may be over. */
+    private boolean isUntested(long nowNanos) {
+        return nowNanos - pingedNanos > 2 * MAX_PING_GAP_NANOS;
+    }
+
+    boolean isForgotten(long nowNanos) {
+        return nowNanos - wantedNanos > FORGET_NANOS;
+    }
+
+    /** The bytes of steps that one range may send in this flush. The last step may pass it. */
+    long room() {
+        return share > 0 ? share : window.room(services.loop().nanos());
+    }
+
+    /** The target is flushed once there is room. */
+    void await(GroundTarget target) {
+        waiting.add(target);
+        caller.flushSoon(this);
+    }
+
+    /** Steps go at once, so they need {@link #room}. A request without any waits its turn. */
+    void call(StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
+        if (request.getStepsCount() == 0) {
+            questions.add(new Question(request, onReply));
+        } else {
+            awaited.put(send(request, stepBytes), onReply);
+        }
+        caller.flushSoon(this);
+    }
+
+    /** After the ranges have sent their steps. */
+    void flush() {
+        long now = services.loop().nanos();
+        if (!questions.isEmpty() && (sentInFlush || window.mayAsk(now))) {
+            questions.forEach(question -> awaited.put(send(question.request, 0), question.onReply));
+            questions.clear();
+        }
+        if (sentInFlush && window.wantsPing(now)) {
+            send(Detour.ping(), 0);
+        }
+        share = 0;
+        sentInFlush = false;
+        if (window.isSilent(now)) {
+            mindSilence(now);
+        } else {
+            wake();
+        }
+    }
+
+    void tick(long nowNanos) {
+        detour.tick(nowNanos);
+        window.shareAmong(services.map().serverCount());
+        if (window.owesReply() || !awaited.isEmpty()) {
+            awaited.keySet().stream()
+                    .filter(call -> call.quick() && nowNanos - call.nanos() > window.patienceNanos())
+                    .toList()
+                    .forEach(this::giveUp);
+            if (window.isSilent(nowNanos)) {
+                mindSilence(nowNanos);
+            } else if (!window.owesReply() && window.quietNanos(nowNanos) > WATCH_NANOS) {
+                pingAlone();
+            }
+        }
+    }
+
+    private void mindSilence(long nowNanos) {
+        long silence = window.silenceNanos(nowNanos);
+        if ((nowNanos - wantedNanos < WANTED_NANOS || !awaited.isEmpty())
+                && nowNanos - pingedNanos >= Math.clamp(silence / 2, MIN_PING_GAP_NANOS, MAX_PING_GAP_NANOS)) {
+            pingAlone();
+            if (silence >= SEEK_NANOS) {
+                detour.seek(caller.relaysTo(node, neighbours));
+            }
+        }
+        List<Question> unsent = List.copyOf(questions);
+        questions.clear();
+        unsent.forEach(question -> question.onReply.accept(silence(Failure.Code.NOT_SENT)));
+    }
+
+    private void pingAlone() {
+        send(Detour.ping(), 0);
+        sentInFlush = false;
+    }
+
+    private LinkWindow.Sent send(StepRequest.Builder request, int stepBytes) {
+        long now = services.loop().nanos();
+        boolean quick = request.getStepsCount() == 0;
+        LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
+        sentInFlush = true;
+        pingedNanos = quick ? now : pingedNanos;
+        detour.call(
+                Message.newBuilder().setStep(request),
+                quick ? Detour.PING_TIMEOUT_NANOS : services.map().failover().callNanos(),
+                reply -> replied(call, reply));
+        return call;
+    }
+
+    private void replied(LinkWindow.Sent call, Message reply) {
+        if (Detour.isLost(reply)) {
+            window.failed(call, services.loop().nanos());
+        } else {
+            window.answered(call, services.loop().nanos());
+        }
+        Consumer<Message> onReply = awaited.remove(call);
+        if (onReply != null) {
+            onReply.accept(reply);
+        }
+        wake();
+    }
+
+    private void giveUp(LinkWindow.Sent call) {
+        Consumer<Message> onReply = awaited.remove(call);
+        if (onReply != null) {
+            onReply.accept(silence(Failure.Code.IN_DOUBT));
+        }
+    }
+
+    /** Begins a burst, if anything waits and there is room. All ranges get the same share, so none is starved. */
+    private void wake() {
+        long now = services.loop().nanos();
+        if (!waiting.isEmpty() && share == 0) {
+            long room = window.room(now);
+            if (room > 0) {
+                share = Math.max(1, room / waiting.size());
+                waiting.forEach(GroundTarget::flushSoon);
+                waiting.clear();
+                caller.flushSoon(this);
+            } else if (now < window.stepsDueNanos()) {
+                wakeBy(window.stepsDueNanos(), now);
+            } else if (!window.owesReply()) {
+                pingAlone();
+            }
+        }
+        if (!questions.isEmpty()) {
+            if (window.mayAsk(now)) {
+                caller.flushSoon(this);
+            } else if (!window.owesReply()) {
+                wakeBy(window.questionsDueNanos(), now);
+            }
+        }
+    }
+
+    private void wakeBy(long nanos, long nowNanos) {
+        if (nanos < wakeNanos) {
+            wakeNanos = nanos;
+            services.loop().schedule(nanos - nowNanos, () -> {
+                if (wakeNanos == nanos) {
+                    wakeNanos = Long.MAX_VALUE;
+                    wake();
+                }
+            });
+        }
+    }
+
+    private Message silence(Failure.Code code) {
+        return Wire.failed(code, services.nameOf(node) + " does not answer").build();
+    }
+}

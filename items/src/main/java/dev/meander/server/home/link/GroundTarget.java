@@ -1,0 +1,378 @@
+package dev.meander.server.home.link;
+
+import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
+
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
+import dev.meander.server.base.Services;
+import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.link.GroundCaller.Step;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes steps to the leader of one ground range, in batches, until each has been taken. While the leader is lost
+ * only empty requests go, and the steps wait here.
+ */
+final class GroundTarget {
+    private static final long LATELY_NANOS = 2_500_000_000L;
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private static final class Call {
+        final long node;
+        final long sentNanos;
+        final List<Step> steps;
+
+        Call(long node, long sentNanos, List<Step> steps) {
+            this.node = node;
+            this.sentNanos = sentNanos;
+            this.steps = steps;
+        }
+    }
+
+    private final Services services;
+    private final GroundCaller caller;
+    private final GroundLeader leader;
+    private final GroundPace pace = new GroundPace();
+    private final Admission admission = new Admission();
+    private final List<Call> calls = new ArrayList<>();
+    private List<Step> steps = new ArrayList<>();
+    private List<Probe> probes = new ArrayList<>();
+    private RangeHint hint;
+    private Key key;
+
+    /** Why the range last said that it was unavailable, until it has a leader again. */
+    private @Nullable Failure cause;
+
+    /** When the last request that succeeded was sent. */
+    private long heardNanos = LONG_AGO;
+    /** When its reply came, or before any, when this was made. */
+    private long answeredNanos;
+
+    private long probedNanos = LONG_AGO;
+    private boolean due;
+    private boolean probing;
+    private boolean notesFull;
+
+    GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
+        this.services = services;
+        this.caller = caller;
+        this.hint = hint;
+        this.key = key;
+        this.answeredNanos = services.loop().nanos();
+        this.leader = new GroundLeader(services.loop(), hint, this::flushSoon);
+    }
+
+    boolean isIdle() {
+        return calls.isEmpty() && steps.isEmpty() && probes.isEmpty() && !probing && !leader.isResting();
+    }
+
+    /**
+     * Whether the refusal calls the range slow although no leader has answered, as when steps that are already late come
+     * from another range. It may have lost its majority instead, which only asking it can tell.
+     */
+    boolean isUnconfirmed(Failure refusal) {
+        return refusal.getCode() == Failure.Code.OVERLOADED && heardNanos == LONG_AGO;
+    }
+
+    boolean heardLately(long nowNanos) {
+        return nowNanos - heardNanos < LATELY_NANOS;
+    }
+
+    /** Whether it has no leader that answers. */
+    boolean isDown() {
+        return leader.isLost() || (!calls.isEmpty() && isSilent(leader.node()));
+    }
+
+    /** Whether the range has said that it is unavailable, and no step is on its way there. */
+    boolean isRefusing() {
+        return cause != null && calls.isEmpty();
+    }
+
+    /** Why no new write should wait for this range, or null. */
+    @Nullable
+    Failure admit(long nowNanos) {
+        if (admission.admit() && !(admission.isLate() && caller.room.isHalfFull())) {
+            return null;
+        }
+        Failure behind = Overload.refuse(
+                services.counters(), WRITES_GROUND_BEHIND, "range " + id() + " is behind with its writes");
+        // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
+        return nowNanos - answeredNanos < services.map().failover().electionNanos()
+                ? behind
+                : cause != null
+                        ? cause
+                        : Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has stopped taking writes");
+    }
+
+    /** As of the range's last reply. */
+    boolean hasTooManyNotes() {
+        return notesFull;
+    }
+
+    void add(Step step) {
+        key = step.key();
+        steps.add(step);
+        flushSoon();
+    }
+
+    /** See {@link Admission#invite}. */
+    boolean invite() {
+        return admission.invite();
+    }
+
+    void add(Probe probe) {
+        key = probe.key;
+        probes.add(probe);
+        flushSoon();
+    }
+
+    void follow(RangeHint newer) {
+        if (newer.getTerm() > hint.getTerm() && newer.getLeader() != 0) {
+            lead(newer.getLeader());
+        }
+        hint = newer;
+    }
+
+    void tick(long nowNanos) {
+        survey();
+        if (isDown()) {
+            steps.replaceAll(caller.forwarding::lighten);
+            calls.forEach(call -> call.steps.replaceAll(caller.forwarding::lighten));
+        }
+        if (!steps.isEmpty()) {
+            flushSoon();
+        }
+        // A server that still answers will say so itself if it loses the lead.
+        if (!calls.isEmpty()
+                && !probing
+                && !leader.isLost()
+                && isSilent(leader.node())
+                && pace.suspects(calls.getFirst().sentNanos, probedNanos, nowNanos)) {
+            sendProbe(leader.nextVoter(hint));
+        }
+    }
+
+    void flush() {
+        due = false;
+        if (leader.isResting()) {
+            return;
+        }
+        if (!steps.isEmpty() && !leader.isLost() && mayCall()) {
+            sendWhatFits();
+        }
+        if (!probing && !leader.isResting() && (!probes.isEmpty() || (leader.isLost() && !steps.isEmpty()))) {
+            sendProbe(leader.node());
+        }
+    }
+
+    private long id() {
+        return hint.getRange().getId();
+    }
+
+    private boolean mayCall() {
+        return calls.isEmpty()
+                || pace.mayCall(
+                        calls.getFirst().sentNanos,
+                        calls.getLast().sentNanos,
+                        services.loop().nanos());
+    }
+
+    private void survey() {
+        steps.removeIf(step -> !step.sender().isWaiting());
+        int length = steps.size() + probes.size();
+        long oldest = oldest(steps);
+        for (Call call : calls) {
+            oldest = Math.min(oldest, oldest(call.steps));
+            length += call.steps.size();
+        }
+        for (Probe probe : probes) {
+            oldest = Math.min(oldest, probe.beganNanos);
+        }
+        admission.setCatchingUp(caller.isCatchingUp());
+        admission.observe(length, Math.max(0, services.loop().nanos() - oldest), caller.explainedNanos());
+    }
+
+    private static long oldest(List<Step> steps) {
+        long oldest = Long.MAX_VALUE;
+        for (Step step : steps) {
+            oldest = Math.min(oldest, step.beganNanos());
+        }
+        return oldest;
+    }
+
+    /** Steps on their way to any other node will not be answered in time. */
+    private void lead(long node) {
+        if (node != leader.node()) {
+            pace.leaderChanged();
+        }
+        leader.found(node);
+        cause = null;
+        calls.removeIf(call -> call.node != node && steps.addAll(call.steps));
+        flushSoon();
+    }
+
+    void flushSoon() {
+        if (!due) {
+            due = true;
+            caller.flushSoon(this);
+        }
+    }
+
+    private void sendWhatFits() {
+        GroundLink link = link(leader.node());
+        if (calls.isEmpty() && isSilent(leader.node())) {
+            leader.missed(leader.nextVoter(hint), !probes.isEmpty());
+            return;
+        }
+        int sent = 0;
+        for (long room = link == null ? Long.MAX_VALUE : link.room(); room > 0 && sent < steps.size(); ) {
+            int from = sent;
+            int bytes = 0;
+            while (sent < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
+                bytes += steps.get(sent++).change().getSerializedSize();
+            }
+            room -= bytes;
+            sendSteps(link, new ArrayList<>(steps.subList(from, sent)), bytes);
+        }
+        steps.subList(0, sent).clear();
+        if (link != null && !steps.isEmpty()) {
+            link.await(this);
+        }
+    }
+
+    private @Nullable GroundLink link(long to) {
+        return caller.link(to, hint.getRange().getMembers());
+    }
+
+    private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes) {
+        Call call = new Call(leader.node(), services.loop().nanos(), batch);
+        calls.add(call);
+        StepRequest.Builder request = request(batch.getFirst().key());
+        batch.forEach(step -> request.addSteps(step.change()));
+        caller.call(link, request, bytes, reply -> {
+            if (!calls.remove(call)) {
+                return;
+            }
+            if (reply.hasFailure()) {
+                steps.addAll(batch);
+                failed(call.node, reply.getFailure());
+            } else {
+                taken(call, reply.getStepReply());
+            }
+        });
+    }
+
+    private void taken(Call call, StepReply reply) {
+        long now = services.loop().nanos();
+        heardNanos = Math.max(heardNanos, call.sentNanos);
+        answeredNanos = now;
+        pace.answered(call.sentNanos, now);
+        notesFull = reply.getNotesFull();
+        reply.getHintsList().forEach(services.map()::learn);
+        int forwards = 0;
+        for (int i = 0; i < call.steps.size(); i++) {
+            Step step = call.steps.get(i);
+            admission.finished(1, step.beganNanos(), now);
+            if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
+                caller.forwarding.send(step);
+            } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
+                caller.forwarding.forward(step, reply.getForwards(forwards++));
+            } else if (step.sender().isWaiting()) {
+                step.sender().stepped(reply.getResults(i), reply.getFloor());
+            }
+        }
+        if (!steps.isEmpty()) {
+            flushSoon();
+        }
+    }
+
+    private void sendProbe(long asked) {
+        probing = true;
+        probedNanos = services.loop().nanos();
+        caller.call(link(asked), request(key), 0, reply -> probed(asked, reply));
+    }
+
+    private void probed(long asked, Message reply) {
+        probing = false;
+        List<Probe> waiting = probes;
+        if (reply.hasFailure()) {
+            failed(asked, reply.getFailure());
+            probes = new ArrayList<>();
+            waiting.forEach(probe -> refuseOrRetry(probe, asked, reply.getFailure()));
+            return;
+        }
+        probes = new ArrayList<>();
+        heardNanos = Math.max(heardNanos, probedNanos);
+        answeredNanos = services.loop().nanos();
+        reply.getStepReply().getHintsList().forEach(services.map()::learn);
+        notesFull = reply.getStepReply().getNotesFull();
+        lead(asked);
+        survey();
+        for (Probe probe : waiting) {
+            ClusterMap.Route route = services.map().route(probe.key);
+            if (route != null && route.range().getId() == id()) {
+                probe.verdict.accept(null);
+            } else {
+                caller.route(probe);
+            }
+        }
+    }
+
+    private void refuseOrRetry(Probe probe, long asked, Failure failure) {
+        Failure refusal = probe.failed(
+                hint,
+                asked,
+                failure,
+                services.loop().nanos() - probe.beganNanos
+                        > services.map().failover().electionNanos());
+        if (refusal == null) {
+            caller.route(probe);
+        } else {
+            probe.verdict.accept(refusal);
+        }
+    }
+
+    private boolean isSilent(long other) {
+        GroundLink link = link(other);
+        return link != null && link.isSilent();
+    }
+
+    private void failed(long asked, Failure failure) {
+        long term = hint.getTerm();
+        failure.getHintsList().forEach(services.map()::learn);
+        ClusterMap.Route route = services.map().route(key);
+        if (route != null && route.range().getId() == id()) {
+            follow(route.hint());
+        }
+        if (failure.getCode() == Failure.Code.UNAVAILABLE) {
+            heardNanos = LONG_AGO;
+            cause = failure.toBuilder().clearHints().build();
+        }
+        if (hint.getTerm() == term && asked == leader.node() && !leader.isResting()) {
+            long next = failure.getCode() == Failure.Code.OVERLOADED ? asked : leader.nextVoter(hint);
+            leader.missed(next, !probes.isEmpty());
+        }
+        // The range may have split or merged.
+        List<Step> unsent = steps;
+        steps = new ArrayList<>();
+        unsent.forEach(caller::route);
+    }
+
+    private StepRequest.Builder request(Key about) {
+        return StepRequest.newBuilder()
+                .setRange(id())
+                .setGeneration(hint.getRange().getGeneration())
+                .setKey(Wire.of(about))
+                .setSender(services.node());
+    }
+}

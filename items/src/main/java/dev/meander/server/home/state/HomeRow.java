@@ -1,0 +1,130 @@
+package dev.meander.server.home.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a home knows of one name: the item's cell, version and deadline (0 if it never expires), and a receipt for each client that has written it lately.
+ * Stored as those numbers in that order, big-endian. A deadline is stored only if there is one, after a byte that no receipt starts with.
+ */
+public record HomeRow(long cell, long version, long deadline, List<Receipt> receipts) {
+    /** The cell of an item that does not exist. Its row stays only while it has receipts. */
+    public static final long NOWHERE = -1;
+
+    public static final HomeRow ABSENT = new HomeRow(NOWHERE, 0, List.of());
+
+    private static final int FIXED_BYTES = 16;
+    private static final int RECEIPT_BYTES = 25;
+    private static final int EXISTED = 1;
+    private static final int CONFLICT = 2;
+    private static final byte DEADLINE = 0x40;
+
+    /** A client's last write of this name and how it went. It expires when its home has forgotten its version and its stamp. */
+    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {
+        /** The version at which one expires. */
+        static long lapse(long stamp, long version) {
+            return stamp < version ? version : Math.min(stamp, Long.MAX_VALUE - 1) + 1;
+        }
+
+        boolean outlasts(long forgotten) {
+            return lapse(stamp, version) > forgotten;
+        }
+    }
+
+    public HomeRow(long cell, long version, List<Receipt> receipts) {
+        this(cell, version, 0, receipts);
+    }
+
+    public static HomeRow decode(ByteBuffer bytes) {
+        long cell = bytes.getLong();
+        long version = bytes.getLong();
+        long deadline = 0;
+        if (bytes.hasRemaining() && bytes.get(bytes.position()) == DEADLINE) {
+            bytes.get();
+            deadline = bytes.getLong();
+        }
+        List<Receipt> receipts = new ArrayList<>(bytes.remaining() / RECEIPT_BYTES);
+        while (bytes.hasRemaining()) {
+            int flags = bytes.get();
+            receipts.add(new Receipt(
+                    bytes.getLong(),
+                    bytes.getLong(),
+                    bytes.getLong(),
+                    (flags & EXISTED) != 0,
+                    (flags & CONFLICT) != 0));
+        }
+        return new HomeRow(cell, version, deadline, receipts);
+    }
+
+    public byte[] encode() {
+        ByteBuffer bytes = ByteBuffer.allocate(
+                        FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES) + receipts.size() * RECEIPT_BYTES)
+                .putLong(cell)
+                .putLong(version);
+        if (deadline != 0) {
+            bytes.put(DEADLINE).putLong(deadline);
+        }
+        for (Receipt receipt : receipts) {
+            bytes.put((byte) ((receipt.existed ? EXISTED : 0) | (receipt.conflict ? CONFLICT : 0)))
+                    .putLong(receipt.client)
+                    .putLong(receipt.stamp)
+                    .putLong(receipt.version);
+        }
+        return bytes.array();
+    }
+
+    HomeRow with(List<Receipt> others) {
+        return new HomeRow(cell, version, deadline, others);
+    }
+
+    /**
+     * Without the receipts up to this version. The row of a deleted item keeps them, so that the sweep comes to delete it from
+     * the disk.
+     */
+    HomeRow asLoaded(long expired) {
+        return exists() ? with(liveReceipts(expired, null)) : this;
+    }
+
+    /** That of its last change, be it only to a receipt. */
+    long newestVersion() {
+        return receipts.stream().mapToLong(Receipt::version).reduce(version, Math::max);
+    }
+
+    public boolean exists() {
+        return cell != NOWHERE;
+    }
+
+    @Nullable
+    Receipt receiptOf(long client, long forgotten) {
+        for (Receipt receipt : receipts) {
+            if (receipt.client == client && receipt.outlasts(forgotten)) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
+    /** How many of the other clients' receipts last longer than their versions. */
+    long receiptsAhead(long forgotten, long client) {
+        return receipts.stream()
+                .filter(receipt ->
+                        receipt.client != client && receipt.stamp >= receipt.version && receipt.outlasts(forgotten))
+                .count();
+    }
+
+    /** The receipts that have not expired, with {@code newest}, if given, in place of its client's last. */
+    List<Receipt> liveReceipts(long forgotten, @Nullable Receipt newest) {
+        List<Receipt> live = new ArrayList<>(receipts.size() + 1);
+        for (Receipt receipt : receipts) {
+            if (receipt.outlasts(forgotten) && (newest == null || receipt.client != newest.client)) {
+                live.add(receipt);
+            }
+        }
+        if (newest != null) {
+            live.add(newest);
+        }
+        return live;
+    }
+}

@@ -1,0 +1,203 @@
+package dev.meander.server.home.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.TreeMultiset;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Those rows of one home that are in memory: all of them, when it is <em>whole</em>, or else the ones that were lately
+ * written or read. Home keys are hashes, so neighbours have nothing in common, and the row is the unit that comes and goes.
+ *
+ * <p>Each change of a row puts a new version in it or in one of its receipts. So a row is <em>clean</em>, the same as on the
+ * disk, if it has none above what the home had given out at the last durable checkpoint. Invariant: a row that is not in
+ * memory is clean, and was so when the oldest read in progress began. So a read can fill in whatever memory lacks.
+ */
+public final class HomeRows {
+    private static final int SWEEP_PAGES = 32;
+
+    /** Rows that are about to expire stay, up to this many, since finding them again takes a walk of the home. */
+    private static final int MAX_KEPT_DUE = 8192;
+
+    private Span span;
+    private HomeTable table;
+    private boolean whole;
+
+    /** The highest version of the last durable checkpoint. */
+    private long durable;
+
+    /** For each read in progress, what {@link #durable} was when it began. */
+    private final TreeMultiset<Long> reads = TreeMultiset.create();
+
+    /** Rows up to this version were dropped last time. */
+    private long shedUpTo;
+
+    /** What it took in memory after that. */
+    private long shedToBytes;
+
+    /** Rows have changed without a new version, and it stays whole until this one is clean. */
+    private long wholeUntil;
+
+    /** An entry waits to be applied to these, so they stay. */
+    private List<ItemName> pinned = List.of();
+
+    /** Finds the rows that have expired, by their deadlines. */
+    final RowSweep expiries = new RowSweep();
+
+    /** Finds the rows of deleted items whose receipts have expired, by their newest versions. */
+    final RowSweep tombstones = new RowSweep();
+
+    private long sweptFor;
+    private long sweepAt = Long.MAX_VALUE;
+
+    /** With none in memory. The disk's rows have no version above this. */
+    HomeRows(Span span, long durable) {
+        this.span = span;
+        this.durable = durable;
+        this.table = newTable();
+        if (durable == 0) {
+            tombstones.clear();
+        }
+    }
+
+    Span span() {
+        return span;
+    }
+
+    HomeTable table() {
+        return table;
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    /** Whether the table's answer for this name is the truth. */
+    public boolean knows(ItemName name) {
+        return whole || table.has(name);
+    }
+
+    long memoryBytes() {
+        return table.memoryBytes();
+    }
+
+    void saved(long highestVersion) {
+        durable = Math.max(durable, highestVersion);
+    }
+
+    /** Rows and receipts up to this version may leave memory. */
+    long clean() {
+        return reads.isEmpty() ? durable : reads.elementSet().first();
+    }
+
+    /** Each must be ended with {@link #endRead}, after its rows have been offered. */
+    long beginRead() {
+        reads.add(durable);
+        return durable;
+    }
+
+    void endRead(long begun) {
+        checkState(reads.remove(begun), "a read ends twice");
+    }
+
+    /** Takes what a read has found, unless memory knows better. */
+    void offer(ItemName name, HomeRow row, long forgotten) {
+        if (span.contains(name.homeKey()) && !knows(name)) {
+            table.put(name.homeKey().cell(), name.bytes(), row.asLoaded(Math.min(forgotten, clean())));
+            // The sweep may have passed this key.
+            sweptFor = row.exists() || row.equals(HomeRow.ABSENT) ? sweptFor : 0;
+        }
+    }
+
+    void pin(List<ItemName> names) {
+        pinned = names;
+    }
+
+    void setWhole(HomeTable all) {
+        table = all;
+        whole = true;
+        sweptFor = 0;
+        expiries.clear();
+        tombstones.clear();
+    }
+
+    /** For a whole home, some of whose rows have changed without a new version, before this one was given out. */
+    void changedBefore(long version) {
+        wholeUntil = version;
+    }
+
+    /** Drops the clean rows, or only the older half of them if that frees enough. False if there is too little to gain. */
+    boolean shed() {
+        long before = memoryBytes();
+        if (clean() < wholeUntil || (!whole && clean() <= shedUpTo && before <= shedToBytes * 3 / 2)) {
+            return false;
+        }
+        if (!whole) {
+            keepAbove(Math.min(clean(), shedUpTo + (clean() - shedUpTo) / 2));
+        }
+        if (whole || memoryBytes() > before * 3 / 4) {
+            keepAbove(clean());
+        }
+        shedToBytes = memoryBytes();
+        return true;
+    }
+
+    private void keepAbove(long version) {
+        HomeTable kept = newTable();
+        BiConsumer<ItemName, HomeRow> keep =
+                (name, row) -> kept.put(name.homeKey().cell(), name.bytes(), row);
+        int[] due = {0};
+        table.sift(
+                (newest, exists, deadline) -> {
+                    if (newest > version
+                            || (deadline != 0 && deadline <= expiries.horizon() && due[0]++ < MAX_KEPT_DUE)) {
+                        return true;
+                    }
+                    if (deadline != 0) {
+                        expiries.leftOut(deadline);
+                    } else if (!exists && newest != 0) {
+                        tombstones.leftOut(newest);
+                    }
+                    return false;
+                },
+                keep);
+        pinned.stream()
+                .filter(name -> span.contains(name.homeKey()) && knows(name))
+                .forEach(name -> keep.accept(name, table.get(name)));
+        table = kept;
+        whole = false;
+        shedUpTo = version;
+    }
+
+    /** Takes a slice of dropping the receipts up to this version, and the rows that were there only for those. */
+    void sweep(long forgotten, Changes changes) {
+        // Until a delete is on the disk, its row must hide the item that is there.
+        long expired = Math.min(forgotten, clean());
+        if (sweepAt >= span.end().cell() && sweptFor < expired) {
+            sweptFor = expired;
+            sweepAt = span.start().cell();
+        }
+        for (int i = 0; i < SWEEP_PAGES && sweepAt < span.end().cell(); i++) {
+            sweepAt = table.sweep(sweepAt, expired, changes);
+        }
+    }
+
+    /** Of a whole home: gives away the rows from this key on. */
+    HomeRows splitOff(Key from) {
+        checkState(whole, "a home splits in memory");
+        HomeRows right = new HomeRows(new Span(from, span.end()), clean());
+        right.setWhole(table.splitOff(from.cell()));
+        right.wholeUntil = wholeUntil;
+        span = new Span(span.start(), from);
+        return right;
+    }
+
+    private HomeTable newTable() {
+        return new HomeTable(span.start().cell(), span.end().cell());
+    }
+}

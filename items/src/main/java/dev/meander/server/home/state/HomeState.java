@@ -1,0 +1,742 @@
+package dev.meander.server.home.state;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.VersionClock;
+import dev.meander.server.home.state.HomeRow.Receipt;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.DropStepReply;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeMend;
+import dev.meander.wire.HomeTime;
+import dev.meander.wire.Place;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where each item of one home is. It gives every change its version, and holds it until the ground has followed. */
+public final class HomeState implements RangeState {
+    /** A change whose ground stays down must not keep every later receipt of its home for good, only for a stall and this. */
+    private static final long MAX_HELD_BACK_MICROS = 30_000_000;
+
+    /** For one name. They may last for any time, and its row must not grow without bound. */
+    private static final int MAX_RECEIPTS_AHEAD = 64;
+
+    private static final Decision CROWDED =
+            refusal(Failure.Code.STALE_STAMP, "too many clients' stamps for this item are ahead of the servers' clock");
+    private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
+    private static final Decision NOT_DUE = refusal(Failure.Code.CONFLICT, "the item has not expired");
+    private static final Decision STALE =
+            refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
+
+    /** A change that is logged, and not yet logged as done. */
+    public static final class Pending {
+        public final ItemName name;
+        public final Change change;
+        /** Whether this replica, as leader, has seen it arrive. Not replicated. */
+        public boolean arrived;
+
+        Pending(ItemName name, Change change) {
+            this.name = name;
+            this.change = change;
+        }
+
+        public WriteResult result(boolean existed) {
+            return WriteResult.newBuilder()
+                    .setVersion(change.getVersion())
+                    .setExisted(existed)
+                    .build();
+        }
+    }
+
+    /** What became of one logged write: it is either settled, or pending until the ground has followed. */
+    public record Decision(
+            @Nullable WriteResult settled, @Nullable Pending pending, boolean existed, boolean repeated) {
+        public WriteResult result() {
+            return pending == null ? requireNonNull(settled) : pending.result(existed);
+        }
+    }
+
+    private Span span;
+    private final HomeRows rows;
+    private @Nullable LayerCounts counts;
+    private final PendingChanges pending = new PendingChanges();
+
+    private final LayerCuts cuts;
+    private final RestoreFence fence;
+    private long items;
+    private long bytes;
+    private long highestVersion;
+
+    /** How many items have a deadline. */
+    private long expiring;
+
+    private HomeTime time;
+
+    /** Receipts up to this version have expired, so a write stamped below it may be a repeat that nobody can tell. */
+    private long forgotten;
+
+    /** How many names the next entry waits for. */
+    private int awaited;
+
+    /** With no rows in memory. */
+    public HomeState(Span span, RangeMeta meta) {
+        this(new HomeRows(span, meta.getMark()), meta);
+    }
+
+    private HomeState(HomeRows rows, RangeMeta meta) {
+        this.span = rows.span();
+        this.rows = rows;
+        this.items = meta.getItems();
+        this.bytes = meta.getBytes();
+        this.highestVersion = meta.getMark();
+        this.expiring = meta.getExpiring();
+        this.time = meta.getTime();
+        this.forgotten = meta.getForgotten();
+        this.cuts = new LayerCuts(meta);
+        this.fence = new RestoreFence(meta);
+        meta.getPendingList().stream()
+                .sorted(Comparator.comparingLong(Change::getVersion))
+                .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
+    }
+
+    public HomeRows rows() {
+        return rows;
+    }
+
+    /** It has all that memory holds, which is the truth for the names that {@link HomeRows#knows}. */
+    public HomeTable table() {
+        return rows.table();
+    }
+
+    /** Takes a row that has been read from the disk, or {@link HomeRow#ABSENT}. */
+    void offer(ItemName name, HomeRow row) {
+        rows.offer(name, row, forgotten);
+    }
+
+    public List<Pending> pending() {
+        return pending.all();
+    }
+
+    /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
+    public @Nullable Change arrived(ItemName name, HomeRow row) {
+        Pending found = pending.of(name, row);
+        return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
+    }
+
+    /** The row's change, if it is not done and this leader has not seen it arrive. */
+    public @Nullable Change yetToArrive(ItemName name, HomeRow row) {
+        Pending found = pending.of(name, row);
+        return found == null || found.arrived ? null : found.change;
+    }
+
+    public boolean knowsCounts() {
+        return counts == null ? rows.isWhole() : counts.isKnown();
+    }
+
+    /** Changes that are logged count, whether or not the ground has followed yet. Unless they are known, a census must begin now. */
+    public LayerCounts counts() {
+        if (counts == null) {
+            counts = rows.isWhole() ? new LayerCounts(table(), span) : new LayerCounts();
+        }
+        return counts;
+    }
+
+    void forgetCounts() {
+        counts = null;
+    }
+
+    /** The rows' deadlines are in this time. */
+    public HomeTime time() {
+        return time;
+    }
+
+    public boolean hasExpiring() {
+        return expiring > 0;
+    }
+
+    public long lasting() {
+        return items - expiring;
+    }
+
+    /** False if no item in memory has a deadline up to this time. */
+    public boolean mayBeDue(long millis) {
+        return expiring > 0 && table().earliestDeadline() <= millis;
+    }
+
+    /** Whether a drop has deleted this version of the item, though its row may still be here and on the ground. */
+    public boolean isDropped(ItemName name, long version) {
+        return cuts.covers(name, version);
+    }
+
+    public LayerCuts cuts() {
+        return cuts;
+    }
+
+    /** Those whose rows this home has yet to clear. */
+    public Stream<Drop> unfinishedDrops() {
+        return cuts.underWay().stream().map(Cut::getDrop);
+    }
+
+    /** The highest version that a drop of the layer has deleted, as far as this home remembers, or 0. */
+    public long lastCut(String layer) {
+        return cuts.upTo(layer);
+    }
+
+    /** How far this home is with the step's drop. Needs no rows. */
+    public DropStepReply report(DropStep step) {
+        DropStepReply.Builder reply =
+                DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
+        Cut cut = cuts.of(step.getDrop(), step.getRun());
+        if (cut != null) {
+            long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
+            reply.setCut(cut)
+                    .setPending(pending.all().stream()
+                            .anyMatch(each -> each.change.getVersion() <= upTo
+                                    && each.name.layer().equals(cut.getDrop().getLayer())));
+        }
+        return reply.build();
+    }
+
+    /** It has forgotten its receipts, and the cuts that it has cleared, up to this version. */
+    public long forgotten() {
+        return forgotten;
+    }
+
+    /** The ground has followed every change up to this version. */
+    public long settledVersion() {
+        return Math.min(highestVersion, pending.lowestVersion() - 1);
+    }
+
+    public long highestVersion() {
+        return highestVersion;
+    }
+
+    /** All of them, that is. Other commands read the rows that they name. */
+    @Override
+    public boolean needsRows(Command command) {
+        return command.hasSplit()
+                || command.getHome().hasMend()
+                || (command.hasDrop() && command.getDrop().getKind() == DropStep.Kind.CLEAR);
+    }
+
+    @Override
+    public boolean prepare(Command command, Reads reads) {
+        if (needsRows(command)) {
+            reads.loadWhole();
+            return false;
+        }
+        if (awaited > 0) {
+            return false;
+        }
+        List<ItemName> names = namesToRead(command.getHome());
+        List<ItemName> missing =
+                names.stream().filter(name -> !rows.knows(name)).toList();
+        if (missing.isEmpty()) {
+            return true;
+        }
+        rows.pin(names);
+        awaited = missing.size();
+        RowLookup.begin(this, missing, reads, found -> {
+            awaited -= found.size();
+            if (awaited == 0) {
+                reads.wake();
+            }
+        });
+        return false;
+    }
+
+    private List<ItemName> namesToRead(HomeBatch batch) {
+        List<ItemName> names = new ArrayList<>();
+        if (!batch.getFresh()) {
+            batch.getWritesList().forEach(write -> names.add(ItemName.of(write.getName())));
+        }
+        for (Place again : batch.getAgainList()) {
+            Pending change = pending.get(again.getVersion());
+            if (change != null) {
+                names.add(change.name);
+            }
+        }
+        names.removeIf(name -> !span.contains(name.homeKey()));
+        return names;
+    }
+
+    /** Returns a decision for each of the batch's {@code again}, then for each of its writes. */
+    @Override
+    public @Nullable Object apply(Command command, Changes changes) {
+        if (command.hasForget()) {
+            forgotten = Math.max(forgotten, command.getForget());
+            cuts.forget(forgotten);
+            return null;
+        }
+        if (command.hasRestore()) {
+            return fence.take(command.getRestore());
+        }
+        if (command.hasDrop()) {
+            take(command.getDrop(), changes);
+            return report(command.getDrop());
+        }
+        HomeBatch batch = command.getHome();
+        rows.pin(List.of());
+        time = batch.hasTime() ? batch.getTime() : time;
+        for (Place done : batch.getDoneList()) {
+            pending.remove(done.getVersion());
+        }
+        if (batch.hasMend()) {
+            mend(batch.getMend(), changes);
+        }
+        int again = batch.getAgainCount();
+        Decision[] decisions = new Decision[again + batch.getWritesCount()];
+        for (int i = 0; i < again; i++) {
+            decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
+        }
+        ItemName[] names = new ItemName[batch.getWritesCount()];
+        Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
+        table().prefetch(names);
+        for (int i = 0; i < names.length; i++) {
+            decisions[again + i] = span.contains(names[i].homeKey())
+                    ? decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes)
+                    : MISROUTED;
+        }
+        return decisions;
+    }
+
+    private void take(DropStep step, Changes changes) {
+        if (step.hasOwnHome() && !Wire.span(step.getOwnHome()).equals(span)) {
+            return;
+        }
+        if (step.getKind() == DropStep.Kind.CLEAR) {
+            clear(step, changes);
+        } else if (step.getRun() == 0) {
+            highestVersion = cuts.version2.take(step, highestVersion, forgotten, fence);
+        } else if (cuts.take(step, span, forgotten)) {
+            highestVersion = Math.max(highestVersion, step.getVersion());
+            if (step.getEndsRestore()) {
+                fence.endUpTo(step.getVersion());
+            }
+        }
+    }
+
+    private void clear(DropStep step, Changes changes) {
+        Cut cut = cuts.of(step.getDrop(), step.getRun());
+        if (cut == null || cut.getCleared() != 0) {
+            return;
+        }
+        if (cut.getRun() != 0 && cut.getVersion() == 0) {
+            cuts.remove(cut);
+            return;
+        }
+        LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
+        table().clear(clearing, changes);
+        clearing.finish(span);
+        items -= clearing.items;
+        bytes -= clearing.nameBytes;
+        expiring -= clearing.expiring;
+        if (counts != null) {
+            counts.add(cut.getDrop().getLayer(), -clearing.items);
+        }
+        cuts.put(cut.toBuilder()
+                .setCleared(nextVersion(0))
+                .setDeleted(cut.getDeleted() + clearing.items + step.getDeleted())
+                .setTracked(step.getTracked())
+                .build());
+        rows.changedBefore(highestVersion);
+    }
+
+    private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
+        checkState(batch.getFresh() || rows.knows(name), "a row is not in memory");
+        HomeRow row = table().get(name);
+        if (!batch.getFresh() && pending.of(name, row) != null) {
+            return MISROUTED;
+        }
+        if (cuts.closing(name) != null) {
+            return refusal(LayerCuts.closed(name));
+        }
+        if (write.getClient() == 0) {
+            boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
+            return due
+                    ? change(
+                            name,
+                            row,
+                            write,
+                            new HomeRow(
+                                    HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
+                            false,
+                            changes)
+                    : NOT_DUE;
+        }
+        Receipt last = row.receiptOf(write.getClient(), forgotten);
+        if (last != null && last.stamp() == write.getStamp()) {
+            return new Decision(result(last), null, last.existed(), true);
+        }
+        // A receipt lasts until its stamp is forgotten, so any write whose receipt has expired fails the second test.
+        if ((last != null && write.getStamp() < last.stamp())
+                || write.getStamp() < forgotten
+                || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)
+                || cuts.outdates(name, write.getStamp())) {
+            return STALE;
+        }
+        if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.getClient()) >= MAX_RECEIPTS_AHEAD) {
+            return CROWDED;
+        }
+        Failure fenced = fence.admit(name, write);
+        if (fenced != null) {
+            return refusal(fenced);
+        }
+        boolean exists = isItem(name, row);
+        highestVersion += Integer.toUnsignedLong(write.getFolded());
+        long version = nextVersion(leastVersion(write, batch.getClock()));
+        boolean conflict = write.getUnmet()
+                || (write.getIfAbsent() && exists)
+                || (needsItem(write) && !exists)
+                || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
+        // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
+        Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, exists, conflict);
+        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
+        if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
+            store(name, row, row.with(receipts), changes);
+            return new Decision(result(receipt), null, exists, false);
+        }
+        long to = write.getDelete() ? HomeRow.NOWHERE : write.getPatch().getKeepPosition() ? row.cell() : cell;
+        long deadline = write.getDelete()
+                ? 0
+                : write.getTtlMs() > 0
+                        ? batch.getLatestMs() + write.getTtlMs()
+                        : write.hasPatch() && exists ? row.deadline() : 0;
+        return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch.getNamesBases(), changes);
+    }
+
+    /** A version is above its write's stamp, unless that would take it ahead of the clock. */
+    public static long leastVersion(Write write, long clock) {
+        return isAhead(write, clock) ? clock : Math.max(clock, write.getStamp() + 1);
+    }
+
+    private static boolean isAhead(Write write, long clock) {
+        return write.getOutranksDoubt() && !VersionClock.admitsStamp(write.getStamp(), clock);
+    }
+
+    /** The row of a dropped item still says where the ground may have it, so a write departs from there. */
+    public boolean isItem(ItemName name, HomeRow row) {
+        return row.exists() && !isDropped(name, row.version());
+    }
+
+    private static boolean needsItem(Write write) {
+        return write.getIfPresent()
+                || !write.getWhere().isEmpty()
+                || (write.hasPatch() && !write.getPatch().getOrInsert());
+    }
+
+    /** Stores the row that a write leads to, and holds its change for the ground. */
+    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, boolean namesBase, Changes changes) {
+        boolean existed = isItem(name, old);
+        Change.Builder change = Change.newBuilder()
+                .setName(write.getName())
+                .setVersion(row.version())
+                .setBackground(write.getBackground());
+        if (write.getDelete()) {
+            change.setDeleted(true);
+        } else {
+            ByteString attributes = write.getAttributes();
+            if (write.hasPatch() && existed) {
+                change.setPatch(write.getPatch()).setBase(namesBase ? old.version() : 0);
+            } else if (write.hasPatch()) {
+                attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
+            }
+            change.setArrive(true)
+                    .setCell(row.cell())
+                    .setLat(write.getLat())
+                    .setLon(write.getLon())
+                    .setValue(write.getValue())
+                    .setAttributes(
+                            write.getTtlMs() > 0
+                                    ? Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs())
+                                    : attributes)
+                    .setFresh(!old.exists());
+        }
+        if (old.exists() && old.cell() != row.cell()) {
+            change.setOrigin(old.cell());
+        }
+        Pending logged = new Pending(name, change.build());
+        pending.add(logged);
+        store(name, old, row, changes);
+        return new Decision(null, logged, existed, false);
+    }
+
+    /** Gives a change that met a floor a newer version. */
+    private Decision renumber(Place again, long clock, Changes changes) {
+        Pending old = pending.remove(again.getVersion());
+        if (old == null) {
+            return MISROUTED;
+        }
+        ItemName name = old.name;
+        long version = nextVersion(clock);
+        // A newer version must not lift an item out of a drop.
+        boolean dropped = isDropped(name, again.getVersion());
+        Change.Builder change = dropped ? deletion(old.change) : old.change.toBuilder();
+        Pending renumbered = new Pending(name, change.setVersion(version).build());
+        pending.add(renumbered);
+        HomeRow row = table().get(name);
+        List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
+                .map(r -> r.version() == again.getVersion()
+                        ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
+                        : r)
+                .toList();
+        HomeRow next = dropped
+                ? new HomeRow(HomeRow.NOWHERE, version, receipts)
+                : new HomeRow(row.cell(), version, row.deadline(), receipts);
+        store(name, row, next, changes);
+        return new Decision(null, renumbered, true, false);
+    }
+
+    /** Takes away the copy that a change which has not arrived would have replaced. */
+    private static Change.Builder deletion(Change change) {
+        return Change.newBuilder()
+                .setName(change.getName())
+                .setDeleted(true)
+                .setOrigin(change.hasOrigin() ? change.getOrigin() : change.getCell());
+    }
+
+    private void mend(HomeMend mend, Changes changes) {
+        if (mend.getSetBack() && mend.getRowsList().stream().anyMatch(place -> place.getDeadlineMs() != 0)) {
+            time = Skew.beforeMend(time, expiring > 0);
+        }
+        for (Place place : mend.getRowsList()) {
+            ItemName name = ItemName.of(place.getName());
+            Pending dropped = pending.of(name, table().get(name));
+            if (dropped != null) {
+                pending.remove(dropped.change.getVersion());
+            }
+            HomeRow row = table().get(name);
+            // No client has the id 0. The row of an item that does not exist is deleted when its last receipt expires.
+            Receipt sweep =
+                    place.getCell() == HomeRow.NOWHERE ? new Receipt(0, 0, highestVersion + 1, false, false) : null;
+            store(
+                    name,
+                    row,
+                    new HomeRow(
+                            place.getCell(),
+                            place.getVersion(),
+                            place.getDeadlineMs() == 0 ? 0 : Math.max(1, place.getDeadlineMs() - Skew.least(time)),
+                            row.liveReceipts(forgotten, sweep)),
+                    changes);
+        }
+        if (mend.getSetBack()) {
+            mend.getCutsList().forEach(step -> take(step, changes));
+            cuts.version2.setBack(mend.getMark());
+            fence.catchUp(mend.getRestoreOpen(), mend.getRestoreEnded());
+        }
+        if (mend.getMark() != 0) {
+            cuts.callOffUncut();
+        }
+        // A revived home may lag, and its mark says which items it knew. So that must stay until the last mend.
+        boolean comparing = mend.getSetBack() && mend.getMark() == 0;
+        rows.changedBefore(comparing ? highestVersion + 1 : nextVersion(mend.getMark()));
+        forgotten = Math.max(forgotten, mend.getForgotten());
+    }
+
+    private long nextVersion(long atLeast) {
+        highestVersion = Math.max(highestVersion + 1, atLeast);
+        return highestVersion;
+    }
+
+    private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
+        int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
+        items += grown;
+        cuts.version2.countReplaced(name, old, row);
+        expiring += Long.signum(row.deadline()) - Long.signum(old.deadline());
+        if (counts != null) {
+            counts.add(name, grown);
+        }
+        bytes += (long) grown * name.bytes().length;
+        Key key = name.homeKey();
+        table().put(key.cell(), name.bytes(), row);
+        changes.putRow(key, name.bytes(), row.encode());
+    }
+
+    private static WriteResult result(Receipt receipt) {
+        WriteResult.Builder result = WriteResult.newBuilder().setExisted(receipt.existed());
+        if (receipt.conflict()) {
+            String found = receipt.existed()
+                    ? "the item exists, and not as the condition requires"
+                    : "the item does not exist";
+            return result.setFailure(Wire.failure(Failure.Code.CONFLICT, found)).build();
+        }
+        return result.setVersion(receipt.version()).build();
+    }
+
+    private static Decision refusal(Failure.Code code, String message) {
+        return refusal(Wire.failure(code, message));
+    }
+
+    private static Decision refusal(Failure failure) {
+        return new Decision(WriteResult.newBuilder().setFailure(failure).build(), null, false, false);
+    }
+
+    @Override
+    public void tidy(Changes changes) {
+        rows.sweep(forgotten, changes);
+    }
+
+    @Override
+    public Runnable checkpointed() {
+        long version = highestVersion;
+        return () -> rows.saved(version);
+    }
+
+    @Override
+    public RangeMeta meta() {
+        RangeMeta.Builder meta = RangeMeta.newBuilder();
+        return cuts.describe(fence.describe(time.getReachedMs() == 0 ? meta : meta.setTime(time)))
+                .setItems(items)
+                .setBytes(bytes)
+                .setMark(highestVersion)
+                .setExpiring(expiring)
+                .setForgotten(forgotten)
+                .addAllPending(pending.all().stream().map(each -> each.change).toList())
+                .build();
+    }
+
+    @Override
+    public boolean isInRestore() {
+        return fence.isRaised();
+    }
+
+    @Override
+    public long items() {
+        return items;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public boolean resident() {
+        return rows.isWhole();
+    }
+
+    @Override
+    public Loader loader() {
+        HomeTable loaded = new HomeTable(span.start().cell(), span.end().cell());
+        long expected = items;
+        long expired = Math.min(forgotten, rows.clean());
+        return new Loader() {
+            boolean sized;
+
+            @Override
+            public void row(Key key, byte[] name, byte[] value) {
+                if (!sized) {
+                    sized = true;
+                    loaded.presize(expected);
+                }
+                loaded.put(
+                        key.cell(), name, HomeRow.decode(ByteBuffer.wrap(value)).asLoaded(expired));
+            }
+
+            @Override
+            public void install() {
+                rows.setWhole(loaded);
+            }
+        };
+    }
+
+    /** Rows that are not on the disk yet stay, so no read ever waits for a checkpoint. */
+    @Override
+    public boolean mayEvict(Shortage shortage) {
+        return false;
+    }
+
+    @Override
+    public void evict() {
+        throw new UnsupportedOperationException("a home sheds its rows");
+    }
+
+    /** A byte of a home saves more reads than one of the ground, so homes keep their share of memory while the ground can give. */
+    @Override
+    public int shed(long wantedBytes, Shortage shortage) {
+        if (shortage.urgent() && counts != null && counts.areWorthForgetting()) {
+            forgetCounts();
+        }
+        return (shortage.urgent() || shortage.homesExceedShare()) && rows.shed() ? 1 : 0;
+    }
+
+    @Override
+    public long memoryBytes() {
+        return rows.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
+    }
+
+    @Override
+    public long pendingBytes() {
+        return pending.memoryBytes();
+    }
+
+    @Override
+    public RangeState splitOff(Key from, Changes changes) {
+        HomeRows moved = rows.splitOff(from);
+        long[] totals = moved.table().count();
+        RangeMeta meta = cuts.splitOff(new Span(from, span.end()), meta().toBuilder())
+                .setItems(totals[0])
+                .setBytes(totals[1])
+                .setExpiring(totals[2])
+                .clearPending()
+                .addAllPending(pending.all().stream()
+                        .filter(each -> !each.name.homeKey().isBefore(from))
+                        .map(each -> each.change)
+                        .toList())
+                .build();
+        HomeState right = new HomeState(moved, meta);
+        counts = null;
+        meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
+        items -= totals[0];
+        bytes -= totals[1];
+        expiring -= totals[2];
+        span = new Span(span.start(), from);
+        return right;
+    }
+
+    /** Hashes are even, so equal widths make equal parts. */
+    @Override
+    public List<Key> quantiles(int parts) {
+        long width = (span.end().cell() - span.start().cell()) / parts;
+        return IntStream.range(1, parts)
+                .mapToObj(i -> new Key(span.start().cell() + i * width, 0))
+                .toList();
+    }
+
+    @Override
+    public long unforgottenMark() {
+        return unforgottenMark(0);
+    }
+
+    /** A client still waits for a pending change, so the time of its receipt must not start to run. */
+    @Override
+    public long unforgottenMark(long stallNanos) {
+        long heldBack = MAX_HELD_BACK_MICROS + stallNanos / 1000;
+        long mark = Math.clamp(pending.lowestVersion() - 1, highestVersion - heldBack, highestVersion);
+        return mark > forgotten ? mark : 0;
+    }
+}

@@ -1,0 +1,232 @@
+package dev.meander.server.home.state;
+
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * The rows of one home in memory. Home keys are hashes, so a directory indexed by their high bits finds a row's page in
+ * one step, grows without moving rows (extendible hashing), and still lists them in key order, page by page.
+ */
+public final class HomeTable {
+    private static final int PAGE_BYTES = 32 << 10;
+    /** With ids of the usual length, this many nearly fill a page. */
+    private static final int PAGE_ROWS = 900;
+
+    private final LayerCodes layers;
+    private final long start;
+    private long end;
+    private int shift;
+    private HomePage[] directory;
+    private long memoryBytes;
+
+    /** No row has an earlier deadline. */
+    private long earliestDeadline = Long.MAX_VALUE;
+
+    @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
+    private long sink;
+
+    /** For the keys whose cell is from {@code start} up to {@code end}. */
+    HomeTable(long start, long end) {
+        this(start, end, new LayerCodes());
+    }
+
+    private HomeTable(long start, long end, LayerCodes layers) {
+        this.layers = layers;
+        this.start = start;
+        this.end = end;
+        this.shift = Long.SIZE - Long.numberOfLeadingZeros(start ^ (end - 1));
+        this.directory = new HomePage[] {new HomePage(shift, layers, 0)};
+        measure();
+    }
+
+    long memoryBytes() {
+        return memoryBytes + 4L * directory.length;
+    }
+
+    /** Has the cache misses of these names' searches overlap, rather than come one after another. */
+    void prefetch(ItemName[] names) {
+        long touched = 0;
+        for (ItemName name : names) {
+            long key = name.homeKey().cell();
+            if (key >= start && key < end) {
+                touched ^= directory[slot(key)].touch(key);
+            }
+        }
+        for (ItemName name : names) {
+            long key = name.homeKey().cell();
+            if (key >= start && key < end) {
+                touched ^= directory[slot(key)].touchRow(key);
+            }
+        }
+        sink = touched;
+    }
+
+    public HomeRow get(ItemName name) {
+        long key = name.homeKey().cell();
+        return directory[slot(key)].get(key, name.bytes());
+    }
+
+    /** Whether the name has a row, if only for its receipts or as {@link HomeRow#ABSENT}. */
+    boolean has(ItemName name) {
+        long key = name.homeKey().cell();
+        return directory[slot(key)].has(key, name.bytes());
+    }
+
+    /** As the cell of {@link #get}, but cheaper. */
+    public long cell(ItemName name) {
+        long key = name.homeKey().cell();
+        return directory[slot(key)].cell(key, name.bytes());
+    }
+
+    /** The key is the cell of the name's home key. */
+    void put(long key, byte[] name, HomeRow row) {
+        HomePage page = directory[slot(key)];
+        memoryBytes -= page.memoryBytes();
+        page.put(key, name, row);
+        earliestDeadline = Math.min(earliestDeadline, page.earliestDeadline());
+        memoryBytes += page.memoryBytes();
+        // Keys that crowd together, as in a load in key order, must not blow up the directory.
+        if (page.rowBytes() > PAGE_BYTES
+                && page.shift > 0
+                && (page.shift > shift || directory.length < 16 + memoryBytes / 1024)) {
+            divide(page, key);
+        }
+    }
+
+    /** Makes room for this many rows in an empty table. */
+    void presize(long rows) {
+        while (directory.length < rows / PAGE_ROWS && shift > 0) {
+            doubleDirectory();
+        }
+        int each = (int) (rows / directory.length);
+        Arrays.setAll(directory, slot -> new HomePage(shift, layers, each));
+        measure();
+    }
+
+    /** Lists the items newer than a version, from this key to the end of its page, without their receipts, and returns the key after that. */
+    public long list(long from, long since, BiConsumer<byte[], HomeRow> action) {
+        HomePage page = directory[slot(from)];
+        page.list(from, since, action);
+        return endOf(page, from);
+    }
+
+    /** Chooses rows without reading them whole. */
+    interface Sieve {
+        boolean keeps(long newestVersion, boolean exists, long deadline);
+    }
+
+    /** Gives each row that the sieve keeps. */
+    void sift(Sieve sieve, BiConsumer<ItemName, HomeRow> action) {
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            directory[slot(key)].sift(sieve, action);
+        }
+    }
+
+    /** Drops expired receipts from this key's page, and rows that were there only for those. Returns the next key. */
+    long sweep(long from, long forgotten, Changes changes) {
+        HomePage page = directory[slot(from)];
+        memoryBytes -= page.memoryBytes();
+        page.sweep(forgotten, changes);
+        memoryBytes += page.memoryBytes();
+        return endOf(page, from);
+    }
+
+    void clear(LayerClearing clearing, Changes changes) {
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            directory[slot(key)].clear(clearing, changes);
+        }
+        measure();
+    }
+
+    long earliestDeadline() {
+        return earliestDeadline;
+    }
+
+    /**
+     * Offers the name of each row whose deadline is up to this time, page by page from this key's, all the way round or until the action says to stop. Returns the key to go on from.
+     */
+    public long due(long from, long millis, Predicate<byte[]> action) {
+        long earliest = Long.MAX_VALUE;
+        long key = from < start || from >= end ? start : from;
+        for (long left = end - start; left > 0; ) {
+            HomePage page = directory[slot(key)];
+            memoryBytes -= page.memoryBytes();
+            boolean more = page.due(millis, action);
+            memoryBytes += page.memoryBytes();
+            earliest = Math.min(earliest, page.earliestDeadline());
+            long next = endOf(page, key);
+            left -= next - key;
+            key = next == end ? start : next;
+            if (!more) {
+                return key;
+            }
+        }
+        earliestDeadline = earliest;
+        return key;
+    }
+
+    /** The number of items that exist, the bytes of their names, and how many have a deadline. */
+    long[] count() {
+        long[] totals = new long[3];
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            directory[slot(key)].count(totals);
+        }
+        return totals;
+    }
+
+    HomeTable splitOff(long from) {
+        HomeTable right = new HomeTable(from, end, layers);
+        right.shift = shift;
+        right.earliestDeadline = earliestDeadline;
+        right.directory = Arrays.copyOfRange(directory, slot(from), directory.length);
+        HomePage shared = right.directory[0];
+        HomePage cut = shared.splitOff(from);
+        for (int i = 0; i < right.directory.length && right.directory[i] == shared; i++) {
+            right.directory[i] = cut;
+        }
+        end = from;
+        directory = Arrays.copyOf(directory, slot(from - 1) + 1);
+        measure();
+        right.measure();
+        return right;
+    }
+
+    private void measure() {
+        memoryBytes = 0;
+        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
+            memoryBytes += directory[slot(key)].memoryBytes();
+        }
+    }
+
+    private void divide(HomePage page, long key) {
+        if (page.shift == shift) {
+            doubleDirectory();
+        }
+        long pageEnd = endOf(page, key);
+        long middle = (key >>> page.shift << page.shift) + (1L << --page.shift);
+        memoryBytes -= page.memoryBytes();
+        HomePage upper = page.splitOff(middle);
+        memoryBytes += page.memoryBytes() + upper.memoryBytes();
+        if (middle < pageEnd) {
+            Arrays.fill(directory, slot(Math.max(middle, start)), slot(pageEnd - 1) + 1, upper);
+        }
+    }
+
+    private void doubleDirectory() {
+        HomePage[] old = directory;
+        long first = start >>> --shift;
+        directory = new HomePage[slot(end - 1) + 1];
+        Arrays.setAll(directory, slot -> old[(int) (((first + slot) >>> 1) - (first >>> 1))]);
+    }
+
+    private long endOf(HomePage page, long key) {
+        return Math.min(end, ((key >>> page.shift) + 1) << page.shift);
+    }
+
+    private int slot(long key) {
+        return (int) ((key >>> shift) - (start >>> shift));
+    }
+}

@@ -1,0 +1,303 @@
+package dev.meander.server.home.write;
+
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.ClusterTime;
+import dev.meander.server.home.state.Skew;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.HomeTime;
+import dev.meander.wire.Write;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the time by which one home's items expire, for its leader. The home logs a <em>clock</em> for each voter: its
+ * machine's uptime in one boot, plus an offset. The leader reads them in <em>rounds</em>, one round at a time.
+ *
+ * <ol>
+ *   <li>A deadline counts from the latest of a majority of the clocks, read after its write came.
+ *   <li>An item goes once a majority of the clocks have passed its deadline.
+ *   <li>When voters change, reboot or drift apart, a majority's clocks are set to a time that a majority had passed
+ *       before they were read.
+ * </ol>
+ *
+ * By rule 1, most clocks are no later than a write's starting time plus the true time since, for an uptime may stop but
+ * never leaps. Rule 3 keeps that so. Rule 2 meets one of those clocks, so no item goes early, whatever has stood still or
+ * rebooted and whatever wall clocks say. The clocks are in the log, so a new leader, a split or a restart loses no time.
+ */
+final class ExpiryClock {
+    /** Items stay so much longer, which covers clocks that all run a little fast. */
+    private static final long MARGIN_MILLIS = 2000;
+
+    /** Between the rounds of an idle home, and between its entries. A reboot of most voters loses the time since the last. */
+    private static final long IDLE_MILLIS = 10_000;
+
+    /** Between the rounds while some item is due. */
+    private static final long DUE_MILLIS = 250;
+
+    /** Between the rounds while some voter is new or silent, so that it soon has a clock. */
+    private static final long LACKING_MILLIS = 1000;
+
+    /** A client waits for a whole stall, and would be in doubt if the refusal came later. */
+    private static final long REPLY_MILLIS = 500;
+
+    private record Waiter(long since, Runnable ready, Consumer<Failure> refused) {}
+
+    private final HomeLeader home;
+    private final Uptimes uptimes;
+    private final ClusterTime cluster;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    /** As the next entry leaves it, but that {@code reached_ms} is always the latest that a majority has passed. */
+    private HomeTime time = HomeTime.getDefaultInstance();
+
+    private HomeTime proposed = time;
+    private @Nullable Round round;
+
+    /** What the last round has found for rule 1, as of its end. */
+    private long latest;
+
+    private long endedAt = Long.MIN_VALUE / 2;
+    private long allAskedAt = Long.MIN_VALUE / 2;
+
+    /** The voters that have answered the last round that waited for all. */
+    private Set<Long> lastHeard = Set.of();
+
+    ExpiryClock(HomeLeader home, Uptimes uptimes, ClusterTime cluster) {
+        this.home = home;
+        this.uptimes = uptimes;
+        this.cluster = cluster;
+    }
+
+    /** Once the home has applied all that earlier leaders have logged, and before any write. */
+    void resume() {
+        time = home.state.hasExpiring()
+                ? home.state.time()
+                : home.state.time().toBuilder()
+                        .clearHorizonMs()
+                        .clearShortfallUntilMs()
+                        .build();
+        proposed = time;
+    }
+
+    /** Runs one of the two, once a write that has just come can be given a deadline, or has waited too long for that. */
+    void await(Runnable ready, Consumer<Failure> refused) {
+        if (isBeforeUpgrade()) {
+            // If this machine has just woken, nothing else may have told it so.
+            home.hearMajority(() -> enqueue(ready, refused));
+        } else {
+            enqueue(ready, refused);
+        }
+    }
+
+    private void enqueue(Runnable ready, Consumer<Failure> refused) {
+        waiters.add(new Waiter(now(), ready, refused));
+        proceed();
+    }
+
+    void tick() {
+        long patience = home.services.map().failover().stallNanos() / 1_000_000 - REPLY_MILLIS;
+        while (round == null && !waiters.isEmpty() && now() - waiters.element().since > patience) {
+            waiters.remove()
+                    .refused
+                    .accept(Wire.failure(
+                            Failure.Code.UNAVAILABLE,
+                            "a time to live needs the clocks of most of its home's servers, and in a new or newly"
+                                    + " upgraded cluster the control range"));
+        }
+        if (round != null) {
+            round.endIfEnough();
+        } else {
+            proceed();
+        }
+    }
+
+    /** Deadlines up to this have passed. */
+    long expiredMillis() {
+        long passed = !isBeforeUpgrade() ? time.getReachedMs() : cluster.isCurrent() ? cluster.millis() : 0;
+        return Math.max(0, passed - MARGIN_MILLIS);
+    }
+
+    /** About what a round would now make of {@link #expiredMillis}, by this machine's clock alone. */
+    long expectedMillis() {
+        return latest == 0 ? expiredMillis() : latestMillis() - MARGIN_MILLIS;
+    }
+
+    /** See {@code LocateReply.time_ms}. Empty until a round has ended. */
+    OptionalLong exportMillis() {
+        if (isBeforeUpgrade()) {
+            return cluster.isCurrent() ? OptionalLong.of(cluster.millis()) : OptionalLong.empty();
+        }
+        return latest == 0 ? OptionalLong.empty() : OptionalLong.of(latestMillis() + Skew.least(time));
+    }
+
+    private long latestMillis() {
+        return latest == 0 ? cluster.millis() : latest + now() - endedAt;
+    }
+
+    /** Whether there is reason for an entry even without writes. */
+    boolean hasNews() {
+        long unlogged = time.getReachedMs() - proposed.getReachedMs();
+        return (home.state.hasExpiring() && unlogged >= IDLE_MILLIS / 2)
+                || (!time.equals(proposed)
+                        && !time.toBuilder()
+                                .setReachedMs(proposed.getReachedMs())
+                                .build()
+                                .equals(proposed));
+    }
+
+    /** Completes an entry that has its writes. All must pass here, so that no time is logged before the clocks that gave it. */
+    void addTo(HomeBatch.Builder batch) {
+        long longest = 0;
+        for (Write write : batch.getWritesList()) {
+            longest = Math.max(longest, write.getTtlMs());
+            if (write.getClient() == 0) {
+                batch.setExpiredMs(expiredMillis());
+            }
+        }
+        if (longest > 0) {
+            batch.setLatestMs(latestMillis());
+            time = latest == 0 ? time : Skew.covering(time, batch.getLatestMs() + longest);
+        }
+        if (hasNews()) {
+            batch.setTime(time);
+            proposed = time;
+        }
+    }
+
+    /** Under cluster version 2, deadlines are counted in the cluster time, as 0.4.0 does. */
+    private boolean isBeforeUpgrade() {
+        return home.services.version().current() < Protocol.SINCE_0_5;
+    }
+
+    private void proceed() {
+        if (round != null || !home.isCurrent()) {
+            return;
+        }
+        if (isBeforeUpgrade()) {
+            release(cluster.isCurrent() ? waiters.size() : 0);
+            return;
+        }
+        boolean expiring = home.state.hasExpiring();
+        if (waiters.isEmpty() && !expiring) {
+            return;
+        }
+        boolean all = now() - allAskedAt >= (lastHeard.equals(home.voters()) ? IDLE_MILLIS : LACKING_MILLIS);
+        if (all || !waiters.isEmpty() || (now() - endedAt >= DUE_MILLIS && home.state.mayBeDue(expectedMillis()))) {
+            new Round(all, OptionalLong.empty(), now()).begin();
+        }
+    }
+
+    private void release(int count) {
+        List<Waiter> ready = waiters.stream().limit(count).toList();
+        ready.forEach(_ -> waiters.remove());
+        ready.forEach(waiter -> waiter.ready.run());
+    }
+
+    private long now() {
+        return cluster.machine.millis();
+    }
+
+    private final class Round {
+        final Set<Long> voters = home.voters();
+        final Set<Long> awaited = new LinkedHashSet<>(voters);
+        final UptimeReadings readings;
+
+        /** How many writes had come when it began. */
+        final int served = waiters.size();
+
+        /** Whether it waits for every clock, even once a majority agree. */
+        final boolean all;
+
+        /** In a round that sets the clocks, the time when it began. */
+        final OptionalLong target;
+
+        Round(boolean all, OptionalLong target, long began) {
+            this.all = all;
+            this.target = target;
+            this.readings = new UptimeReadings(voters, began);
+            allAskedAt = all ? began : allAskedAt;
+        }
+
+        void begin() {
+            round = this;
+            time.getClocksList().forEach(clock -> awaited.add(clock.getNode()));
+            for (long node : awaited) {
+                uptimes.read(node, reply -> {
+                    awaited.remove(node);
+                    if (reply != null) {
+                        readings.add(node, reply, now());
+                    }
+                    endIfEnough();
+                });
+            }
+        }
+
+        void endIfEnough() {
+            if (!this.equals(round) || !home.isCurrent()) {
+                return;
+            }
+            long now = now();
+            if (!all && readings.agree(time, now)) {
+                end(now);
+            } else if (readings.heardVoters().size() <= voters.size() / 2) {
+                round = awaited.isEmpty() ? null : this;
+            } else if (awaited.stream().anyMatch(uptimes::isPrompt)) {
+                return;
+            } else if (target.isPresent()) {
+                time = readings.set(time, target.getAsLong());
+                end(now);
+            } else if (readings.agree(time, now) && readings.fit(time)) {
+                end(now);
+            } else {
+                reset(now);
+            }
+        }
+
+        /** The time to set the clocks to, or 0 if it cannot be told yet. */
+        long restartMillis(long now) {
+            if (time.getReachedMs() == 0 && !home.state.hasExpiring()) {
+                return readings.clusterMillis(now);
+            }
+            if (time.getReachedMs() != 0 && !time.getMended()) {
+                return readings.passed(time, now);
+            }
+            // It has deadlines that were counted in the cluster time: by 0.4.0, or before a recovery.
+            if (!cluster.isCurrent()) {
+                return 0;
+            }
+            return time.getMended()
+                    ? Math.min(readings.passed(time, now), Skew.afterMend(time, cluster.millis()))
+                    : cluster.millis();
+        }
+
+        void reset(long now) {
+            long passed = restartMillis(now);
+            round = null;
+            if (passed != 0) {
+                new Round(true, OptionalLong.of(passed), now).begin();
+            }
+        }
+
+        void end(long now) {
+            round = null;
+            endedAt = now;
+            lastHeard = all ? readings.heardVoters() : lastHeard;
+            latest = readings.latest(time, now);
+            time = time.toBuilder().setReachedMs(readings.passed(time, now)).build();
+            long clusterMillis = readings.clusterMillis(now);
+            time = clusterMillis == 0 ? time : Skew.measured(time, clusterMillis - latest);
+            if (target.isPresent()) {
+                home.log.flushSoon();
+            }
+            release(served);
+            proceed();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.CHANGES_RESUMED;
+
+import com.google.common.collect.ImmutableSet;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Services;
+import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.state.HomeReads;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.LayerCuts;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Runs the writes of one home, one {@link ItemWrite} at a time for each name. It lasts for one term and one span,
+ * and until a recovery holds the home. Its successor finishes whatever the log says is pending.
+ */
+final class HomeLeader {
+    record Request(ItemName name, Write write, Consumer<WriteResult> reply) {}
+
+    final Services services;
+    final Replicas replicas;
+    final GroundCaller ground;
+    final HomeState state;
+    final HomeLog log;
+    final ExpiryClock time;
+
+    private final HomeReads reads;
+    private final Replica replica;
+    private final Leadership leadership;
+    private final Span span;
+    private final int holdChanges;
+    /** A predecessor in the same term may have proposed up to here. */
+    private final long inheritedIndex;
+
+    /** Oldest first. */
+    private final Map<ItemName, ItemWrite> itemWrites = new LinkedHashMap<>();
+
+    private final ArrayDeque<Request> early = new ArrayDeque<>();
+    private final Expirer expirer = new Expirer(this);
+    private boolean resumed;
+    private boolean ended;
+
+    HomeLeader(
+            Services services,
+            Replicas replicas,
+            GroundCaller ground,
+            HomeReads reads,
+            Uptimes uptimes,
+            Replica replica,
+            Leadership leadership) {
+        this.services = services;
+        this.replicas = replicas;
+        this.ground = ground;
+        this.reads = reads;
+        this.replica = replica;
+        this.leadership = leadership;
+        this.state = (HomeState) replica.state();
+        this.span = replica.span();
+        this.holdChanges = replica.holdChanges();
+        this.inheritedIndex = leadership.lastIndex();
+        this.log = new HomeLog(this, leadership);
+        this.time = new ExpiryClock(this, uptimes, services.clusterTime());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // the very same term
+    boolean isCurrent() {
+        return !ended
+                && replica.leadership().orElse(null) == leadership
+                && replica.span().equals(span)
+                && replica.holdChanges() == holdChanges;
+    }
+
+    void submit(Request request) {
+        if (!resumed) {
+            early.add(request);
+            return;
+        }
+        Cut drop = state.cuts().closing(request.name);
+        if (drop != null) {
+            request.reply.accept(failed(whyClosed(request.name, drop)));
+            return;
+        }
+        ItemWrite itemWrite = itemWrites.get(request.name);
+        if (itemWrite == null) {
+            itemWrite = new ItemWrite(this, request.name);
+            itemWrites.put(request.name, itemWrite);
+            itemWrite.begin(request);
+        } else {
+            itemWrite.enqueue(request);
+        }
+    }
+
+    /** Writes wait in their clients. Beside a drop that lasts longer than any failover, they would only pile up there. */
+    private Failure whyClosed(ItemName name, Cut drop) {
+        Failure closed = LayerCuts.closed(name);
+        long closedNanos = 1000 * (services.clock().now() - drop.getDrop().getStamp());
+        return closedNanos > services.map().failover().catchUpNanos()
+                ? closed.toBuilder().setCode(Failure.Code.UNAVAILABLE).build()
+                : closed;
+    }
+
+    /** Takes up what had to wait for the log. */
+    void proceed() {
+        if (!resumed && replica.applied() >= inheritedIndex) {
+            resumed = true;
+            time.resume();
+            services.clock().observeRecent(state.highestVersion());
+            services.clock().observe(state.forgotten());
+            state.pending().forEach(pending -> {
+                services.counters().count(CHANGES_RESUMED);
+                ItemWrite itemWrite = new ItemWrite(this, pending.name);
+                itemWrites.put(pending.name, itemWrite);
+                itemWrite.drive(pending);
+            });
+        }
+        if (!early.isEmpty() && resumed) {
+            List<Request> waiting = List.copyOf(early);
+            early.clear();
+            waiting.forEach(this::submit);
+        }
+    }
+
+    void tick(long nowNanos) {
+        proceed();
+        log.tick(nowNanos);
+        long stuckNanos = services.map().failover().stuckNanos();
+        itemWrites.values().stream()
+                .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > stuckNanos)
+                .toList()
+                .forEach(itemWrite -> itemWrite.giveUpIfStuck(nowNanos));
+    }
+
+    /** Starts to delete items that have expired, until so many such deletes are running. */
+    void expire(int most) {
+        if (resumed) {
+            time.tick();
+            expirer.tick(most);
+        }
+    }
+
+    void end() {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        WriteResult misrouted = failed(replica.notLeader());
+        early.forEach(request -> request.reply.accept(misrouted));
+        itemWrites.values().forEach(itemWrite -> itemWrite.abandon(misrouted));
+    }
+
+    void ended(ItemWrite itemWrite) {
+        itemWrites.remove(itemWrite.name);
+    }
+
+    /** Runs the action once a majority has answered since this call, unless this leader ends first. */
+    void hearMajority(Runnable action) {
+        leadership.confirm(
+                () -> {
+                    if (isCurrent()) {
+                        action.run();
+                    } else {
+                        end();
+                    }
+                },
+                this::end);
+    }
+
+    void fetch(ItemName name, HomeReads.Waiter waiter) {
+        reads.fetch(replica, name, waiter);
+    }
+
+    /** Brings into memory the rows that have expired by this time, a few at a call. */
+    void findExpired(long millis) {
+        reads.sweepExpiries(replica, millis);
+    }
+
+    /** The servers of its voters. */
+    Set<Long> voters() {
+        return replica.descriptor().getMembers().getVotersList().stream()
+                .map(Ids::nodeOf)
+                .collect(ImmutableSet.toImmutableSet());
+    }
+
+    Failure notLeader() {
+        return replica.notLeader();
+    }
+
+    static WriteResult failed(Failure failure) {
+        return WriteResult.newBuilder().setFailure(failure).build();
+    }
+}

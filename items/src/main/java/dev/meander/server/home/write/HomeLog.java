@@ -1,0 +1,178 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.WRITES_HOME_BEHIND;
+import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
+import static dev.meander.server.home.write.HomeLeader.failed;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.server.base.Overload;
+import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.HomeState.Decision;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.Place;
+import dev.meander.wire.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers what the {@link ItemWrite}s of one home have to log into entries, and hands each its decision. */
+final class HomeLog {
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final long QUIET_NANOS = 1_000_000_000L;
+
+    /** The writes of one entry, which have waited since the first of them came. */
+    private record Entry(int writes, long beganNanos) {}
+
+    private final HomeLeader home;
+    private final Admission admission = new Admission();
+    private final ArrayDeque<Entry> proposed = new ArrayDeque<>();
+    private final Leadership leadership;
+    private final List<Place> done = new ArrayList<>();
+    private List<ItemWrite> toRenumber = new ArrayList<>();
+    private List<ItemWrite> toLog = new ArrayList<>();
+    private int toLogBytes;
+    private long toLogNanos;
+    /** About the highest version that the writes added so far will get. */
+    private long highestVersion;
+
+    private long proposedNanos;
+    private boolean flushDue;
+
+    HomeLog(HomeLeader home, Leadership leadership) {
+        this.home = home;
+        this.leadership = leadership;
+    }
+
+    /** Why this home takes no further write now, or null. */
+    @Nullable
+    Failure admit() {
+        if (admission.admit() && !(admission.isLate() && home.ground.room.isHalfFull())) {
+            return null;
+        }
+        Failure obstacle = leadership.obstacle();
+        return obstacle != null && obstacle.getCode() == Failure.Code.UNAVAILABLE
+                ? obstacle
+                : Overload.refuse(
+                        home.services.counters(), WRITES_HOME_BEHIND, "the item's home is behind with its log");
+    }
+
+    /** See {@link Admission#invite}. */
+    boolean invite() {
+        return leadership.whyPaused() == null && admission.invite();
+    }
+
+    void add(ItemWrite itemWrite) {
+        Write write = itemWrite.write();
+        Failure unfit = RestoreFence.whyNotLogged(itemWrite.name, write, home.state, home.services);
+        if (unfit != null) {
+            itemWrite.refuseSoon(unfit);
+            return;
+        }
+        long version = Math.max(
+                Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
+                HomeState.leastVersion(write, home.services.clock().now()));
+        if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
+            itemWrite.refuseSoon(Overload.refuse(
+                    home.services.counters(), WRITES_ITEM_BUSY, "a home takes a million puts a second at most"));
+            return;
+        }
+        highestVersion = version;
+        toLogNanos = toLog.isEmpty() ? home.services.loop().nanos() : toLogNanos;
+        toLog.add(itemWrite);
+        toLogBytes += itemWrite.write().getSerializedSize();
+        if (toLogBytes > MAX_BATCH_BYTES) {
+            flush();
+        } else {
+            flushSoon();
+        }
+    }
+
+    /** For a change that has met a floor. */
+    void renumber(ItemWrite itemWrite) {
+        toRenumber.add(itemWrite);
+        flushSoon();
+    }
+
+    void done(Place change) {
+        done.add(change);
+    }
+
+    void tick(long nowNanos) {
+        admission.setCatchingUp(home.replicas.loadEstimator.isCatchingUp());
+        admission.observe(
+                proposed.stream().mapToInt(Entry::writes).sum(),
+                proposed.isEmpty() ? 0 : nowNanos - proposed.element().beganNanos,
+                home.replicas.loadEstimator.explainedNanos());
+        if (!toRenumber.isEmpty() || nowNanos - proposedNanos > QUIET_NANOS) {
+            flush();
+        }
+    }
+
+    void flushSoon() {
+        if (!flushDue) {
+            flushDue = true;
+            home.replicas.batcher.add(this::flush);
+        }
+    }
+
+    /** Changes that are done ride along with the next writes, and get an entry of their own only if none come. */
+    private void flush() {
+        flushDue = false;
+        if (!home.isCurrent() || (done.isEmpty() && toLog.isEmpty() && toRenumber.isEmpty() && !home.time.hasNews())) {
+            return;
+        }
+        List<ItemWrite> writes = toLog;
+        toLog = new ArrayList<>();
+        toLogBytes = 0;
+        Failure obstacle = leadership.obstacle();
+        Failure refusal = obstacle != null || writes.isEmpty() ? obstacle : leadership.whyPaused();
+        if (refusal != null) {
+            writes.forEach(itemWrite -> itemWrite.finish(failed(refusal)));
+            return;
+        }
+        List<ItemWrite> again = toRenumber;
+        toRenumber = new ArrayList<>();
+        proposedNanos = home.services.loop().nanos();
+        HomeBatch.Builder batch =
+                HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDone(done);
+        done.clear();
+        again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
+        batch.setFresh(writes.stream().allMatch(itemWrite -> itemWrite.fresh));
+        batch.setNamesBases(true);
+        for (ItemWrite itemWrite : writes) {
+            batch.addWrites(itemWrite.propose()).addCells(itemWrite.cell);
+            if (!itemWrite.write().getBackground()) {
+                leadership.recordWrite(itemWrite.name.homeKey());
+            }
+        }
+        home.time.addTo(batch);
+        Command command = Command.newBuilder().setHome(batch).build();
+        proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
+        if (!leadership.propose(
+                command, result -> logged(again, writes, (Decision[]) requireNonNull(result)), home::end)) {
+            home.end();
+        }
+    }
+
+    private void logged(List<ItemWrite> again, List<ItemWrite> writes, Decision[] decisions) {
+        if (!home.isCurrent()) {
+            home.end();
+            return;
+        }
+        Entry entry = proposed.remove();
+        admission.finished(entry.writes, entry.beganNanos, home.services.loop().nanos());
+        int next = 0;
+        for (ItemWrite itemWrite : again) {
+            itemWrite.drive(requireNonNull(decisions[next++].pending(), "a pending change has vanished"));
+        }
+        for (ItemWrite itemWrite : writes) {
+            itemWrite.logged(decisions[next++]);
+        }
+    }
+}

@@ -1,0 +1,352 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.FLOOR_REFUSALS;
+import static dev.meander.server.base.Counters.Event.MOVES_ACROSS_RANGES;
+import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
+import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
+import static dev.meander.server.home.write.HomeLeader.failed;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.HomeState.Decision;
+import dev.meander.server.home.state.HomeState.Pending;
+import dev.meander.server.home.write.HomeLeader.Request;
+import dev.meander.wire.Change;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Place;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write of one name that is in progress, and those that wait for it: check that the ground can take it, ask the ground about any condition on fields, log it,
+ * arrive, depart, acknowledge.
+ */
+final class ItemWrite implements GroundCaller.Sender {
+    private static final int MAX_QUEUED_PER_NAME = 1000;
+
+    private final HomeLeader home;
+    final ItemName name;
+    final long createdNanos;
+
+    private @Nullable ArrayDeque<Request> queued;
+    /** Null when nobody waits for the outcome. */
+    private @Nullable Request request;
+
+    /** Null until it is logged. */
+    private @Nullable Pending pending;
+
+    long cell;
+    /** When it began, and later when it went to the ground. */
+    private long waitingNanos;
+
+    /** The home had no row for the name, and only this write can give it one. */
+    boolean fresh;
+
+    private boolean proposed;
+    private boolean existed;
+    private boolean departing;
+
+    /** The question to the ground that the write waits for, if any. */
+    private @Nullable Inspection inspection;
+
+    /** Of the item before a write that needs an inspection. */
+    private long originVersion;
+
+    /** What the ground has said against the write. */
+    private StepReply.Result verdict = StepReply.Result.DONE;
+
+    ItemWrite(HomeLeader home, ItemName name) {
+        this.home = home;
+        this.createdNanos = home.services.loop().nanos();
+        this.name = name;
+    }
+
+    /** Waiting behind this write counts as joining the queue that it is in. */
+    void enqueue(Request next) {
+        if (queued == null) {
+            queued = new ArrayDeque<>();
+        }
+        Failure refusal = queued.size() >= MAX_QUEUED_PER_NAME
+                ? Overload.refuse(
+                        home.services.counters(), WRITES_ITEM_BUSY, "too many writes of this item are waiting")
+                : pending != null ? home.ground.admit(stepKey()) : home.log.admit();
+        if (refusal == null) {
+            queued.add(next);
+        } else {
+            next.reply().accept(failed(refusal));
+        }
+    }
+
+    void begin(Request next) {
+        request = next;
+        proposed = false;
+        pending = null;
+        departing = false;
+        verdict = StepReply.Result.DONE;
+        waitingNanos = home.services.loop().nanos();
+        if (next.write().getTtlMs() > 0) {
+            home.time.await(() -> admit(next), failure -> {
+                answerQueued(failed(failure));
+                finish(failed(failure));
+            });
+        } else {
+            admit(next);
+        }
+    }
+
+    private void admit(Request next) {
+        Failure refusal = home.log.admit();
+        if (refusal != null) {
+            refuseSoon(refusal);
+            return;
+        }
+        if (home.state.rows().knows(name)) {
+            look(next);
+        } else {
+            home.fetch(name, known -> {
+                if (known && home.isCurrent()) {
+                    look(next);
+                } else {
+                    refuseSoon(home.notLeader());
+                }
+            });
+        }
+    }
+
+    /** The name's row is in memory. */
+    private void look(Request next) {
+        Write write = next.write();
+        cell = write.getDelete() || write.getPatch().getKeepPosition()
+                ? HomeRow.NOWHERE
+                : Geo.cell(write.getLat(), write.getLon());
+        long origin = home.state.table().cell(name);
+        originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
+        fresh = origin == HomeRow.NOWHERE && home.state.table().get(name).equals(HomeRow.ABSENT);
+        check(origin);
+    }
+
+    private static boolean needsInspection(Write write) {
+        return !write.getWhere().isEmpty()
+                || (write.hasPatch() && !write.getAttributes().isEmpty());
+    }
+
+    /** Fields are on the ground. No other write of the name can come between this look at them and the log. */
+    private void inspect(long origin) {
+        Write write = write();
+        if (origin == HomeRow.NOWHERE || !needsInspection(write)) {
+            home.log.add(this);
+            return;
+        }
+        inspection = new Inspection(name.groundKey(origin));
+        Change step = Change.newBuilder()
+                .setName(write.getName())
+                .setArrive(true)
+                .setCell(origin)
+                .setVersion(originVersion)
+                .setCheck(write.getWhere())
+                .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
+                .build();
+        home.ground.send(inspection.key, step, inspection);
+    }
+
+    /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
+    private void check(long origin) {
+        Key to = cell == HomeRow.NOWHERE ? null : name.groundKey(cell);
+        Key from = origin == HomeRow.NOWHERE ? null : name.groundKey(origin);
+        // A patch that keeps the position has no cell of its own.
+        boolean leaves = cell != origin && !write().getPatch().getKeepPosition();
+        home.ground.check(to, from, refusal -> {
+            Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
+            if (!home.isCurrent()) {
+                home.end();
+            } else if (failure == null) {
+                inspect(origin);
+            } else {
+                refuseSoon(failure);
+            }
+        });
+    }
+
+    /** Not at once, or a long queue for this name would be refused by recursion. */
+    void refuseSoon(Failure failure) {
+        home.replicas.beforeFlush(() -> refuse(failure));
+    }
+
+    private void refuse(Failure failure) {
+        if (home.isCurrent()) {
+            finish(failed(failure));
+        } else {
+            home.end();
+        }
+    }
+
+    /** The write goes into an entry, and from then on may take effect. */
+    Write propose() {
+        proposed = true;
+        // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
+        return verdict == StepReply.Result.DONE
+                ? write()
+                : write().toBuilder().setUnmet(true).clearValue().build();
+    }
+
+    Write write() {
+        return requireNonNull(request).write();
+    }
+
+    void logged(Decision decision) {
+        existed = decision.existed();
+        if (decision.pending() != null) {
+            drive(decision.pending());
+        } else {
+            home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
+            WriteResult result = decision.result();
+            boolean crowded = verdict == StepReply.Result.TOO_MANY_FIELDS
+                    && result.getFailure().getCode() == Failure.Code.CONFLICT;
+            finish(
+                    crowded
+                            ? failed(Wire.failure(
+                                    Failure.Code.TOO_LARGE,
+                                    "the patch would leave the item with more than " + Attributes.MAX_FIELDS
+                                            + " fields"))
+                            : result);
+        }
+    }
+
+    void drive(Pending logged) {
+        pending = logged;
+        proposed = true;
+        waitingNanos = home.services.loop().nanos();
+        home.ground.send(stepKey(), logged.change, this);
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return home.isCurrent();
+    }
+
+    @Override
+    public void stepped(StepReply.Result result, long floor) {
+        Pending current = requireNonNull(pending);
+        switch (result) {
+            case ARRIVED -> {
+                current.arrived = true;
+                departing = true;
+                home.services.counters().count(MOVES_ACROSS_RANGES);
+                home.ground.send(stepKey(), StepService.departureOf(current.change), this);
+            }
+            case BELOW_FLOOR -> {
+                home.services.counters().count(FLOOR_REFUSALS);
+                home.services.clock().observe(floor + 1);
+                home.log.renumber(this);
+            }
+            case DONE -> {
+                current.arrived = true;
+                home.log.done(place());
+                finish(current.result(existed));
+            }
+            // Only a newer leader can have gone further, and it does so only when this change is done.
+            default -> home.end();
+        }
+    }
+
+    private Key stepKey() {
+        Change change = requireNonNull(pending).change;
+        return name.groundKey(departing ? change.getOrigin() : StepService.cellOf(change));
+    }
+
+    /** A version names one change of its home. */
+    Place place() {
+        return Place.newBuilder()
+                .setVersion(requireNonNull(pending).change.getVersion())
+                .build();
+    }
+
+    void finish(WriteResult result) {
+        answer(result);
+        if (queued != null && !queued.isEmpty()) {
+            begin(queued.remove());
+        } else {
+            home.ended(this);
+        }
+    }
+
+    /** The home has another leader or span. */
+    void abandon(WriteResult misrouted) {
+        answer(
+                proposed
+                        ? failed(misrouted.getFailure().toBuilder()
+                                .setCode(Failure.Code.IN_DOUBT)
+                                .build())
+                        : misrouted);
+        answerQueued(misrouted);
+    }
+
+    void giveUpIfStuck(long nowNanos) {
+        if (inspection != null
+                && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
+            WriteResult refusal = failed(Wire.failure(
+                    Failure.Code.UNAVAILABLE, home.ground.describeOwner(inspection.key) + " does not answer"));
+            inspection = null;
+            answerQueued(refusal);
+            finish(refusal);
+        }
+        if (pending != null
+                && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
+            String cause = home.ground.describeOwner(stepKey()) + " has yet to take an earlier change of this item";
+            answer(failed(Wire.failure(Failure.Code.IN_DOUBT, cause)));
+            answerQueued(failed(Wire.failure(Failure.Code.UNAVAILABLE, cause)));
+        }
+    }
+
+    private void answer(WriteResult result) {
+        Request answered = request;
+        request = null;
+        if (answered != null) {
+            answered.reply().accept(result);
+        }
+    }
+
+    private void answerQueued(WriteResult result) {
+        while (queued != null && !queued.isEmpty()) {
+            queued.remove().reply().accept(result);
+        }
+    }
+
+    private final class Inspection implements GroundCaller.Sender {
+        final Key key;
+
+        Inspection(Key key) {
+            this.key = key;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // this very question
+        public boolean isWaiting() {
+            return inspection == this && home.isCurrent();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            inspection = null;
+            // What a dropped item held says nothing about a write that finds no item.
+            verdict = home.state.isDropped(name, originVersion) ? StepReply.Result.DONE : result;
+            if (result == StepReply.Result.SUPERSEDED && !home.state.isDropped(name, originVersion)) {
+                home.end();
+            } else {
+                home.log.add(ItemWrite.this);
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+package dev.meander.server.home.write;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerCursor;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.ClusterTime;
+import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.state.HomeReads;
+import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.LayerCounts;
+import dev.meander.server.query.ReadQueue;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.Change;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LayerTotal;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Place;
+import dev.meander.wire.WireItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Says where items are, from a home's leader that has confirmed its lead since the request came. */
+public final class LocateService {
+    private static final int PAGE_ITEMS = 2000;
+    /** Reached only where many names share one key, so that the table cannot divide them. */
+    private static final int MAX_LISTED = 2 * PAGE_ITEMS;
+
+    /** Of rows for one page, however many of them a drop has deleted. */
+    private static final int MAX_READ = 4 * PAGE_ITEMS;
+
+    /** What it costs to pass over a page of rows that are all too old to be listed. */
+    private static final int SKIPPED_PAGE_ROWS = 50;
+
+    private static final int PAGE_LAYERS = 16_384;
+    private static final int MAX_ARRIVING_BYTES = 4 << 20;
+
+    /** About a tenth of a second's work for an SSD. */
+    private static final int MAX_READING = 4096;
+
+    private final Replicas replicas;
+    private final ReadQueue queue;
+    private final HomeReads reads;
+    private final WriteService writes;
+    private final GroundCaller ground;
+    private final ClusterTime clock;
+
+    /** Requests that wait for the disk. */
+    private int reading;
+
+    public LocateService(Replicas replicas, ReadQueue queue, HomeReads reads, WriteService writes, ClusterTime clock) {
+        this.writes = writes;
+        this.ground = writes.ground;
+        this.reads = reads;
+        this.clock = clock;
+        this.replicas = replicas;
+        this.queue = queue;
+    }
+
+    public void handle(LocateRequest request, Caller reply) {
+        ItemName name = ItemName.isWellFormed(request.getName()) ? ItemName.of(request.getName()) : null;
+        Key key = name != null ? name.homeKey() : new Key(request.getFrom().getCell(), 0);
+        if (!Span.HOMES.contains(key) || (name == null && !request.getName().isEmpty())) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer, id or home key"));
+            return;
+        }
+        Replica home = replicas.owning(key);
+        Leadership leader = home == null ? null : home.leadership().orElse(null);
+        if (home == null || leader == null) {
+            reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
+            return;
+        }
+        Call call = new Call(home, key, name, request, reply);
+        leader.confirm(call::confirmed, () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
+    }
+
+    private final class Call {
+        final Replica home;
+        final Key key;
+        final @Nullable ItemName name;
+        final LocateRequest request;
+        final Caller reply;
+
+        Call(Replica home, Key key, @Nullable ItemName name, LocateRequest request, Caller reply) {
+            this.home = home;
+            this.key = key;
+            this.name = name;
+            this.request = request;
+            this.reply = reply;
+        }
+
+        /** Rows that are read from the disk are used at once, as they might not outlast a wait in the queue. */
+        void confirmed() {
+            if (home.state().resident()) {
+                queue.submit(home.id(), (_, _, _) -> answer(key), reply);
+            } else if (reading >= MAX_READING) {
+                reply.accept(Wire.failed(
+                        Failure.Code.OVERLOADED, "the server has too many reads of homes waiting for its disk"));
+            } else {
+                reading++;
+                replicas.beforeFlush(() -> read(readUpTo -> {
+                    reading--;
+                    reply.accept(answer(readUpTo));
+                }));
+            }
+        }
+
+        void read(Consumer<Key> done) {
+            HomeState state = (HomeState) home.state();
+            if (!isLed() || isClosed() || isAnswerable(state, key)) {
+                done.accept(key);
+            } else if (name != null) {
+                reads.fetch(home, name, _ -> done.accept(key));
+            } else if (countsLayers()) {
+                reads.count(home, () -> done.accept(key));
+            } else {
+                reads.search(home, key, row -> row.exists() && row.version() > request.getSince(), PAGE_ITEMS, done);
+            }
+        }
+
+        /** Memory has the rows that a listing wants from its first key up to this one. */
+        Message.Builder answer(Key readUpTo) {
+            HomeState state = (HomeState) home.state();
+            if (isLed() && isClosed()) {
+                return Message.newBuilder().setFailure(RestoreFence.NO_READS);
+            }
+            if (!isLed() || !isAnswerable(state, readUpTo)) {
+                return Message.newBuilder().setFailure(replicas.notHere(key));
+            }
+            OptionalLong time = state.hasExpiring() ? writes.exportMillis(home) : OptionalLong.of(0);
+            // An export begins with this question, and must not go by a guess for its items' time left.
+            if (request.getCountItems() && time.isEmpty()) {
+                return Wire.failed(
+                        Failure.Code.UNAVAILABLE, "the home has items that expire, and has yet to learn its time");
+            }
+            Key end = home.span().end();
+            LocateReply.Builder found = LocateReply.newBuilder();
+            if (reply.version() >= Protocol.SINCE_0_5) {
+                found.setTimeMs(time.orElse(0));
+            }
+            if (name != null) {
+                HomeRow row = state.table().get(name);
+                add(state, name, row, found);
+                addFormer(state, name, row, found);
+            } else if (request.getCountItems() || countsLayers()) {
+                if (!home.span().start().equals(key)) {
+                    return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
+                }
+                count(state, request, found.setNext(Wire.of(end)));
+            } else if (hasNothingToList(state)) {
+                found.setNext(Wire.of(end));
+            } else {
+                list(state, key.cell(), request, (state.resident() ? end : Key.min(end, readUpTo)).cell(), found);
+            }
+            return clock.tell(Message.newBuilder()).setLocateReply(found);
+        }
+
+        boolean isLed() {
+            return home.span().contains(key) && home.leadership().isPresent() && home.replicated();
+        }
+
+        /** A restore reads its own layer, and ends by counting all items together. */
+        boolean isClosed() {
+            return home.state().isInRestore()
+                    && (name != null
+                            ? !name.layer().equals(LayerNames.RESTORE)
+                            : countsLayers() || !request.getCountItems());
+        }
+
+        boolean isAnswerable(HomeState state, Key readUpTo) {
+            if (name != null) {
+                return state.rows().knows(name);
+            }
+            if (countsLayers()) {
+                return state.knowsCounts();
+            }
+            return state.resident() || request.getCountItems() || hasNothingToList(state) || key.isBefore(readUpTo);
+        }
+
+        boolean countsLayers() {
+            return request.getCountLayers() || !request.getCountLayer().isEmpty();
+        }
+
+        boolean hasNothingToList(HomeState state) {
+            return request.getSince() != 0 && state.highestVersion() <= request.getSince();
+        }
+    }
+
+    /**
+     * A range whose disks are full answers reads, and may keep a logged change out for any time. Other changes are
+     * waited for: replicas take them at different moments, so one get could see the new state and the next the old.
+     */
+    private void addFormer(HomeState state, ItemName name, HomeRow row, LocateReply.Builder reply) {
+        Change change = reply.getPlacesCount() == 0 ? null : state.yetToArrive(name, row);
+        if (change == null) {
+            return;
+        }
+        long origin = change.hasOrigin() ? change.getOrigin() : change.getCell();
+        if (ground.isRefusing(name.groundKey(change.getCell()))
+                || (change.hasPatch() && ground.isRefusing(name.groundKey(origin)))) {
+            if (change.getFresh()) {
+                reply.setFormer(Place.getDefaultInstance());
+            } else {
+                long cut = state.lastCut(name.layer());
+                reply.setFormer(Place.newBuilder()
+                        .setName(name.toWire())
+                        .setCell(origin)
+                        .setVersion(cut == 0 ? 0 : cut + 1));
+            }
+        }
+    }
+
+    private static void count(HomeState state, LocateRequest request, LocateReply.Builder reply) {
+        if (request.getCountLayers()) {
+            listLayers(state.counts(), request.getAfter(), reply);
+        }
+        if (!request.getCountLayer().isEmpty()) {
+            reply.setCount(state.counts().of(request.getCountLayer()));
+        }
+        reply.setItems(state.items()).setLasting(state.lasting()).setSettled(state.settledVersion());
+    }
+
+    /** A caller that takes no pages gets all layers, unless they are too many for one reply. */
+    private static void listLayers(LayerCounts counts, ByteString after, LocateReply.Builder reply) {
+        BiConsumer<String, Long> add = (layer, count) ->
+                reply.addLayers(LayerTotal.newBuilder().setLayer(layer).setCount(count));
+        if (after.isEmpty()) {
+            counts.forEach(add);
+            return;
+        }
+        counts.after(LayerCursor.layerOf(after), PAGE_LAYERS)
+                .forEach(layer -> add.accept(layer.getKey(), layer.getValue()));
+        if (reply.getLayersCount() == PAGE_LAYERS) {
+            reply.setAfter(LayerCursor.after(reply.getLayers(PAGE_LAYERS - 1).getLayer()));
+        }
+    }
+
+    private record Listed(ItemName name, HomeRow row) {}
+
+    private static void list(HomeState state, long from, LocateRequest request, long end, LocateReply.Builder reply) {
+        ItemName last = ItemName.of(request.getAfter());
+        long next = from;
+        // Items on their way carry their values, so those end a page early.
+        for (int read = 0;
+                next < end
+                        && read < MAX_READ
+                        && reply.getPlacesCount() < PAGE_ITEMS
+                        && reply.getArrivingCount() < 4
+                        && !reply.hasNext(); ) {
+            List<Listed> some = new ArrayList<>();
+            next = state.table()
+                    .list(next, request.getSince(), (name, row) -> some.add(new Listed(new ItemName(name), row)));
+            read += Math.max(some.size(), SKIPPED_PAGE_ROWS);
+            some.removeIf(listed -> listed.name.homeKey().cell() >= end
+                    || (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0));
+            if (some.size() > MAX_LISTED) {
+                some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
+                        .thenComparing(Listed::name));
+                some.subList(MAX_LISTED, some.size()).clear();
+                reply.setNext(Wire.of(some.getLast().name.homeKey()))
+                        .setAfter(some.getLast().name.toWire());
+            }
+            for (Listed listed : some) {
+                add(state, listed.name, listed.row, reply);
+            }
+        }
+        if (!reply.hasNext()) {
+            reply.setNext(Wire.of(new Key(Math.min(next, end), 0)));
+        }
+    }
+
+    private static void add(HomeState state, ItemName name, HomeRow row, LocateReply.Builder reply) {
+        if (!state.isItem(name, row)) {
+            return;
+        }
+        Change pending = state.arrived(name, row);
+        if (pending == null
+                || reply.getArrivingList().stream()
+                                .mapToInt(WireItem::getSerializedSize)
+                                .sum()
+                        > MAX_ARRIVING_BYTES) {
+            reply.addPlaces(Place.newBuilder()
+                    .setName(name.toWire())
+                    .setCell(row.cell())
+                    .setVersion(row.version()));
+        } else {
+            reply.addArriving(WireItem.newBuilder()
+                    .setName(pending.getName())
+                    .setLat(pending.getLat())
+                    .setLon(pending.getLon())
+                    .setValue(pending.getValue())
+                    .setAttributes(pending.getAttributes())
+                    .setVersion(pending.getVersion()));
+        }
+    }
+}

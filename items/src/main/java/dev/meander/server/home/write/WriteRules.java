@@ -1,0 +1,29 @@
+package dev.meander.server.home.write;
+
+import dev.meander.geo.Geo;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Filter;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.wire.Write;
+
+/** What a client's write must look like, whatever the state of its item. */
+final class WriteRules {
+    private WriteRules() {}
+
+    /** @throws IllegalArgumentException naming the rule that it breaks */
+    static void check(Write write) {
+        Geo.checkPosition(write.getLat(), write.getLon());
+        if (!write.getAttributes().isEmpty()) {
+            Attributes.check(write.getAttributes().toByteArray(), write.hasPatch());
+        }
+        Filter.of(write.getWhere());
+        if (write.getTtlMs() < 0 || write.getTtlMs() > RequestLimits.MAX_TTL.toMillis()) {
+            throw new IllegalArgumentException(RequestLimits.TTL_RULE);
+        }
+        if (write.hasPatch()
+                && (write.getDelete()
+                        || (write.getPatch().getOrInsert() && write.getPatch().getKeepPosition()))) {
+            throw new IllegalArgumentException("a patch is no delete, and needs a position to insert its item");
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.WRITES;
+import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
+import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.OldFields;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.server.ground.StepService;
+import dev.meander.server.home.admission.WriteBudget;
+import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.state.HomeReads;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteReply;
+import dev.meander.wire.WriteRequest;
+import dev.meander.wire.WriteResult;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and admits clients' writes, and hands each to the leader of its home. */
+public final class WriteService {
+    /** Fields that this version does not know are logged with a write, so its value alone does not bound it. */
+    private static final int MAX_WRITE_BYTES = ItemName.MAX_VALUE_BYTES + 8192;
+
+    /** Deletes of expired items that run at once, which each tick tops up. */
+    private static final int MAX_EXPIRING = 8192;
+
+    private final Services services;
+    private final Replicas replicas;
+    final GroundCaller ground;
+    private final HomeReads reads;
+    private final WriteBudget room;
+    private final Uptimes uptimes;
+    private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
+
+    public WriteService(Services services, Replicas replicas, StepService steps, HomeReads reads) {
+        this.reads = reads;
+        this.services = services;
+        this.replicas = replicas;
+        this.uptimes = new Uptimes(services);
+        this.room = new WriteBudget(
+                services.settings().get(Setting.WRITES_MAX_PENDING),
+                services.settings().heap());
+        this.ground = new GroundCaller(services, replicas, steps, room);
+    }
+
+    public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
+        int requestBytes = request.getSerializedSize();
+        Outcomes outcomes = new Outcomes(request.getWritesCount(), answer -> {
+            room.addRequest(-requestBytes);
+            reply.accept(answer);
+        });
+        for (int i = 0; i < request.getWritesCount(); i++) {
+            Write write = request.getWrites(i);
+            Failure refusal = refusal(write);
+            if (refusal != null) {
+                outcomes.set(i, HomeLeader.failed(refusal));
+                continue;
+            }
+            ItemName name = ItemName.of(write.getName());
+            Replica home = replicas.owning(name.homeKey());
+            HomeLeader leader = home == null ? null : leaderOf(home);
+            if (leader == null) {
+                outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
+                continue;
+            }
+            long epoch = Ids.epochOf(requireNonNull(home).descriptor().getGeneration());
+            if (i < request.getHomeEpochsCount() && request.getHomeEpochs(i) != epoch) {
+                outcomes.set(i, fromOtherEpoch(home, epoch));
+                continue;
+            }
+            write = services.version().current() < Protocol.SINCE_0_5 ? OldFields.write(write) : write;
+            int position = i;
+            int bytes = write.getSerializedSize();
+            room.enter(bytes);
+            leader.submit(new HomeLeader.Request(name, write, result -> {
+                room.leave(bytes);
+                outcomes.set(position, result);
+            }));
+        }
+        room.addRequest(requestBytes);
+        outcomes.countDown();
+    }
+
+    private static WriteResult fromOtherEpoch(Replica home, long epoch) {
+        Failure stale = Wire.failure(Failure.Code.STALE_STAMP, "the write's home has been recovered since it was sent");
+        return WriteResult.newBuilder()
+                .setFailure(stale.toBuilder().addHints(home.hint()))
+                .setHomeEpoch(epoch)
+                .build();
+    }
+
+    public void tick(long nowNanos) {
+        for (HomeLeader leader : List.copyOf(leaders.values())) {
+            if (!leader.isCurrent()) {
+                leaders.values().remove(leader);
+                leader.end();
+            }
+        }
+        long pendingBytes = 0;
+        for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
+            pendingBytes += home.state().pendingBytes();
+            reads.sweepTombstones(home);
+            HomeLeader leader = leaderOf(home);
+            if (leader != null) {
+                leader.tick(nowNanos);
+                leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
+            }
+        }
+        room.setPendingBytes(pendingBytes);
+        ground.tick(nowNanos);
+    }
+
+    /** Has a home log the changes that are done, without waiting for writes that they could ride with. */
+    public void logDone(long home) {
+        HomeLeader leader = leaders.get(home);
+        if (leader != null) {
+            leader.log.flushSoon();
+        }
+    }
+
+    /** See {@link ExpiryClock#exportMillis}. */
+    OptionalLong exportMillis(Replica home) {
+        HomeLeader leader = leaderOf(home);
+        return leader == null ? OptionalLong.empty() : leader.time.exportMillis();
+    }
+
+    /** The servers that this one's homes reach only through others. */
+    public List<Long> detoured() {
+        return ground.detoured();
+    }
+
+    private @Nullable HomeLeader leaderOf(Replica home) {
+        HomeLeader leader = leaders.get(home.id());
+        if (leader != null && leader.isCurrent()) {
+            return leader;
+        }
+        if (leader != null) {
+            leaders.remove(home.id());
+            leader.end();
+        }
+        Leadership leadership = home.leadership().orElse(null);
+        if (leadership == null || home.isHeld()) {
+            return null;
+        }
+        leader = new HomeLeader(services, replicas, ground, reads, uptimes, home, leadership);
+        leaders.put(home.id(), leader);
+        leader.proceed();
+        return leader;
+    }
+
+    private @Nullable Failure refusal(Write write) {
+        if (!ItemName.isWellFormed(write.getName())) {
+            return Wire.failure(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512");
+        }
+        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
+            return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
+        }
+        if (write.getClient() == 0) {
+            return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
+        }
+        if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {
+            return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");
+        }
+        if (Integer.toUnsignedLong(write.getFolded()) > RequestLimits.MAX_FOLDED) {
+            return Wire.failure(
+                    Failure.Code.INVALID, "a write stands for at most " + RequestLimits.MAX_FOLDED + " earlier puts");
+        }
+        try {
+            WriteRules.check(write);
+        } catch (IllegalArgumentException e) {
+            return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
+        }
+        String unfit = OldFields.whyRefused(write, services.version().current());
+        if (unfit != null) {
+            return Wire.failure(Failure.Code.INVALID, unfit);
+        }
+        if (room.isFull()) {
+            return Overload.refuse(
+                    services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
+        }
+        return null;
+    }
+
+    /** Gathers the results of one request. */
+    private final class Outcomes {
+        final WriteResult[] results;
+        final Consumer<Message.Builder> reply;
+
+        @Nullable
+        Set<RangeHint> hinted;
+
+        int missing;
+
+        Outcomes(int count, Consumer<Message.Builder> reply) {
+            this.results = new WriteResult[count];
+            this.reply = reply;
+            this.missing = count + 1;
+        }
+
+        void set(int position, WriteResult result) {
+            services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
+            results[position] = result.getFailure().getHintsCount() == 0 ? result : withoutRepeatedHint(result);
+            countDown();
+        }
+
+        /** A hint is larger than most writes, and one copy in a reply is enough. */
+        WriteResult withoutRepeatedHint(WriteResult result) {
+            hinted = hinted == null ? new HashSet<>() : hinted;
+            return hinted.addAll(result.getFailure().getHintsList())
+                    ? result
+                    : result.toBuilder()
+                            .setFailure(result.getFailure().toBuilder().clearHints())
+                            .build();
+        }
+
+        void countDown() {
+            if (--missing == 0) {
+                reply.accept(Message.newBuilder()
+                        .setWriteReply(WriteReply.newBuilder().addAllResults(List.of(results))));
+            }
+        }
+    }
+}

@@ -1,0 +1,395 @@
+package dev.meander.server.query;
+
+import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
+import static dev.meander.protocol.Clocks.USABLE_RETENTION;
+import static dev.meander.server.base.Counters.Event.FETCHES;
+import static dev.meander.server.base.Counters.Event.NOTES_SENT;
+import static dev.meander.server.base.Counters.Event.QUERIES;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import dev.meander.geo.Area;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.Vicinity;
+import dev.meander.index.Searcher;
+import dev.meander.protocol.Areas;
+import dev.meander.protocol.BackgroundQueue;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Services;
+import dev.meander.server.ground.GroundState;
+import dev.meander.server.ground.NoteSelection;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.Failure;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
+import dev.meander.wire.Place;
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
+public final class QueryService {
+    /** What receiving and answering a request costs, beyond its search. */
+    private static final double REQUEST_MICROS = 15;
+    /** What each further server adds to a search that needs several, the client's part included. */
+    private static final double REPEATED_MICROS = 3 * REQUEST_MICROS;
+    /** Sending an answer, on top of finding it. */
+    private static final double MICROS_PER_BYTE = 0.001;
+    /** A search that took longer was paused, and its range is no hotter for that. */
+    private static final double MAX_SEARCH_MICROS = 2000;
+
+    /** In percent of a thread. The socket takes about a quarter as much again. */
+    private static final int BUSY_LOAD = 50;
+
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+
+    /** That one fetch has read from the disk at a time. */
+    private static final int MAX_FETCH_KEYS = 64;
+
+    /** What a client asks for when it expects no other reply. */
+    private static final long SOLE_WINDOW = 1;
+
+    /** After so many waits for the disk a search replies with what it has, since all that it needs may not fit in memory. */
+    private static final int MAX_ROUNDS = 4;
+
+    /** The blocks that a circle meets hold about this many times the items that it does. */
+    private static final double READ_PER_WANTED = 2.5;
+
+    private static final long MAX_ROUND_BYTES = 8 << 20;
+
+    /** What only the loop can do for a read. */
+    interface Help {
+        /** The answer to a ping. */
+        Ping testimony();
+
+        /** See {@link Queries#outageOf}. */
+        @Nullable
+        String whyUnleased(@Nullable Replica replica);
+
+        /** Has leases asked for that are newer than this moment, and the queue unparked. */
+        void renew(List<Replica> ranges, long afterNanos);
+
+        /** Has the keys read from the disk, and the read resumed. */
+        void fetch(List<HeldRanges.Wanted> wanted, Read read);
+    }
+
+    private final Services services;
+    private final Replicas replicas;
+    private final ReadQueue queue;
+    private final BackgroundQueue polygons;
+    private final ReadLog log;
+    private final BooleanSupplier hasSpareThreads;
+    private final Help help;
+    private final Searcher searcher = new Searcher();
+
+    QueryService(
+            Services services,
+            Replicas replicas,
+            ReadQueue queue,
+            BackgroundQueue polygons,
+            ReadLog log,
+            BooleanSupplier hasSpareThreads,
+            Help help) {
+        this.services = services;
+        this.replicas = replicas;
+        this.queue = queue;
+        this.polygons = polygons;
+        this.log = log;
+        this.hasSpareThreads = hasSpareThreads;
+        this.help = help;
+    }
+
+    public ReadQueue queue() {
+        return queue;
+    }
+
+    /** Takes a query, a fetch, a ping or a cancellation: all that a read link may carry. */
+    public void handle(Message request, Caller reply) {
+        guard(reply, () -> {
+            switch (request.getBodyCase()) {
+                case QUERY -> query(request.getQuery(), request.getNewLease(), reply);
+                case FETCH -> fetch(request.getFetch(), request.getNewLease(), reply);
+                case CANCEL -> queue.cancel(reply.link(), request.getCancel());
+                case PING -> reply.accept(Message.newBuilder().setPing(help.testimony()));
+                default ->
+                    throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
+            }
+        });
+    }
+
+    private static void guard(Caller reply, Runnable step) {
+        try {
+            step.run();
+        } catch (IllegalArgumentException e) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+        } catch (RuntimeException | StackOverflowError e) {
+            reply.accept(ReadQueue.failure(e));
+        }
+    }
+
+    private void query(QueryRequest request, boolean newLease, Caller reply) {
+        if (Areas.isQuickToRead(request)) {
+            submit(request, areaOf(request), newLease, reply);
+        } else {
+            polygons.submit(
+                    reply.link(),
+                    () -> areaOf(request),
+                    area -> guard(reply, () -> submit(request, area.get(), newLease, reply)),
+                    () -> reply.accept(queue.refusal("this one waited too long behind other large polygons")));
+        }
+    }
+
+    private static Area areaOf(QueryRequest request) {
+        Area area = QueryRules.checkedArea(request);
+        if (request.hasPolygon() && request.getLimit() == 0) {
+            // The area remembers it. Made under the locks, it could keep the loop waiting.
+            var _ = area.covering();
+        }
+        return area;
+    }
+
+    private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
+        Read read = new Holding(
+                reply.arrivedNanos(),
+                newLease,
+                (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
+        if (request.getLaterPage()) {
+            queue.submitPage(read, reply);
+        } else {
+            Key start = request.getSpansCount() > 0
+                    ? Wire.span(request.getSpans(0)).start()
+                    : area instanceof Vicinity near ? new Key(near.circle().cell(), 0) : Key.FIRST;
+            queue.submit(rangeFrom(start), read, reply);
+        }
+    }
+
+    private void fetch(FetchRequest request, boolean newLease, Caller reply) {
+        if (!request.getPlacesList().stream().allMatch(place -> ItemName.isWellFormed(place.getName()))) {
+            throw new IllegalArgumentException("malformed layer or id");
+        }
+        Key start = request.getPlacesCount() == 0
+                ? Key.FIRST
+                : new Key(request.getPlaces(0).getCell(), 0);
+        queue.submit(
+                rangeFrom(start),
+                new Holding(reply.arrivedNanos(), newLease, (ranges, _, _, mayWait) -> fetch(request, ranges, mayWait)),
+                reply);
+    }
+
+    private long rangeFrom(Key key) {
+        services.layout().lockRead();
+        try {
+            Replica replica = replicas.ceiling(key);
+            return replica == null ? 0 : replica.id();
+        } finally {
+            services.layout().unlockRead();
+        }
+    }
+
+    /** As {@link Read}, with the ranges that it holds. */
+    private interface GroundRead {
+        Message.@Nullable Builder run(HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait);
+    }
+
+    private final class Holding implements Read {
+        private final long arrivedNanos;
+        private final boolean newLease;
+        private final GroundRead read;
+        private int rounds;
+        private boolean awaitsDisk;
+
+        Holding(long arrivedNanos, boolean newLease, GroundRead read) {
+            this.arrivedNanos = arrivedNanos;
+            this.newLease = newLease;
+            this.read = read;
+        }
+
+        @Override
+        public Message.@Nullable Builder run(long nowNanos, long waitedNanos, boolean mayWait) {
+            try (HeldRanges ranges = new HeldRanges(
+                    services.layout(), services.calls().causalClock(), arrivedNanos, newLease, nowNanos, rounds)) {
+                Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
+                if (reply != null && !reply.hasFailure()) {
+                    ranges.describe(reply, services.tokens());
+                }
+                if (!ranges.awaited().isEmpty()) {
+                    help.renew(ranges.awaited(), arrivedNanos);
+                }
+                awaitsDisk = reply == null && !ranges.wanted().isEmpty();
+                if (awaitsDisk) {
+                    rounds++;
+                    help.fetch(ranges.wanted(), this);
+                }
+                return reply;
+            }
+        }
+
+        @Override
+        public boolean awaitsDisk() {
+            return awaitsDisk;
+        }
+    }
+
+    private Message.@Nullable Builder search(
+            QueryRequest request, Area area, HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait) {
+        LeasedGround ground = new LeasedGround(replicas, request, area, ranges);
+        QueryReply.Builder reply = QueryReply.newBuilder();
+        double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
+        long endNanos = services.loop().nanos();
+        boolean oneInstant = ranges.isOneInstant(endNanos);
+        if ((ranges.metOldLease() || !oneInstant) && mayWait) {
+            return null;
+        }
+        if (!oneInstant) {
+            return Wire.failed(Failure.Code.MISROUTED, "a lease ended during the search");
+        }
+        if (ranges.isAnyInRestore()) {
+            return Message.newBuilder().setFailure(RestoreFence.NO_READS);
+        }
+        boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
+        // A nearest search's rows may all be outdone by those on the disk, while any other's are final.
+        int rounds = request.getLimit() == 0 && reply.getLayersCount() > 0 ? 1 : MAX_ROUNDS;
+        if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
+            ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
+            return null;
+        }
+        reply.setCold(ground.hasLeftSomeOut() && hasSome);
+        reply.setWhyLeftOut(Strings.nullToEmpty(help.whyUnleased(ground.unleased())));
+
+        if (reply.getPageFull()
+                && request.getLimit() == 0
+                && !request.getLaterPage()
+                && !queue.hasRoomForLargeAnswer(nowNanos)) {
+            return queue.refusal("no large answer is begun while others are behind");
+        }
+        Area searched =
+                area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
+        // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
+        boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
+        if (request.getWindowMicros() > 0 && !whole) {
+            // A sole reply needs only the notes that are not complete, however long it has waited.
+            long windowNanos =
+                    request.getWindowMicros() * 1000 + (request.getWindowMicros() == SOLE_WINDOW ? 0 : waitedNanos);
+            for (Replica replica : ranges.held()) {
+                if (windowNanos > replica.retentionNanos() * USABLE_RETENTION) {
+                    return Wire.failed(
+                            Failure.Code.OUTLASTED,
+                            "the query has run for longer than range " + replica.id() + " keeps its notes of moves");
+                }
+            }
+            NoteSelection notes = new NoteSelection(request, searched, reply);
+            ranges.held().forEach(replica -> notes.addFrom((GroundState) replica.state(), nowNanos - windowNanos));
+            services.counters().add(NOTES_SENT, reply.getNotesCount());
+            reply.setWindowMicros(windowNanos / 1000);
+        }
+        if (!reply.getPageFull() || request.getLimit() > 0) {
+            ground.addHints(services.map(), searched, reply);
+        }
+        double micros = costMicros(reply, endNanos - nowNanos);
+        double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
+        int shares = ranges.held().size();
+        ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
+        services.counters().count(QUERIES);
+        return services.clusterTime()
+                .tell(Message.newBuilder())
+                .setNanos(nowNanos)
+                .setQueryReply(reply.setLoad(queue.load())
+                        .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()));
+    }
+
+    /** How much to read from the disk this time: enough for the answer if most rows count, and more in each round. */
+    private long allowance(QueryRequest request, HeldRanges ranges) {
+        Replica first = ranges.held().getFirst();
+        double wanted = request.getLimit() == 0
+                ? READ_PER_WANTED * Math.max(DEFAULT_PAGE_BYTES, request.getPageBytes())
+                : READ_PER_WANTED
+                        * request.getLimit()
+                        * replicas.guide().bytesIn(first.span())
+                        / (first.state().items() + 1.0);
+        double most = (double) Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
+        return (long) Math.min(most, Math.max(1, wanted) * Math.pow(4, ranges.rounds()));
+    }
+
+    /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
+    private QueryRequest affordable(QueryRequest request, long nowNanos) {
+        return request.getLimit() > 0
+                        || request.getPageBytes() <= DEFAULT_PAGE_BYTES
+                        || queue.hasRoomForLargeAnswer(nowNanos)
+                ? request
+                : request.toBuilder().setPageBytes(DEFAULT_PAGE_BYTES).build();
+    }
+
+    private static double costMicros(QueryReply.Builder reply, long searchNanos) {
+        double micros = REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, searchNanos / 1e3);
+        for (int i = 0; i < reply.getLayersCount(); i++) {
+            micros += reply.getLayers(i).getPacks().size() * MICROS_PER_BYTE;
+        }
+        return micros;
+    }
+
+    private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {
+        FetchReply.Builder reply = FetchReply.newBuilder();
+        LocalChase chase = new LocalChase(replicas, ranges, request.getPlacesList());
+        int bytes = 0;
+        for (Place place : request.getPlacesList()) {
+            ItemName name = ItemName.of(place.getName());
+            Key key = name.groundKey(place.getCell());
+            Replica replica = chase.leased(name, place.getCell());
+            GroundState state = replica == null ? null : ranges.hold(replica);
+            Fetched.Builder fetched;
+            if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
+                ranges.want(replica, Span.of(key));
+                if (ranges.wanted().size() == MAX_FETCH_KEYS) {
+                    break;
+                }
+                continue;
+            } else if (!ranges.wanted().isEmpty()) {
+                continue;
+            } else if (state != null && state.partAt(key).index() != null) {
+                fetched = chase.read(state, name, place);
+            } else if (replica != null && mayWait) {
+                break;
+            } else {
+                fetched = Fetched.newBuilder().setFailure(notHere(key));
+            }
+            if (request.getWithoutValues() && fetched.hasItem()) {
+                fetched.getItemBuilder().clearValue();
+            }
+            if (request.getWithoutValues() && fetched.hasDeparted()) {
+                fetched.getDepartedBuilder().clearValue();
+            }
+            Fetched result = fetched.build();
+            reply.addResults(result);
+            bytes += result.getSerializedSize();
+            if (bytes > MAX_FETCH_BYTES) {
+                break;
+            }
+        }
+        // The client asks again for the places after the last result.
+        boolean cutShort = reply.getResultsCount() < request.getPlacesCount();
+        if (cutShort
+                && (reply.getResultsCount() == 0
+                        || (ranges.rounds() == 0 && !ranges.wanted().isEmpty()))) {
+            return null;
+        }
+        services.counters().count(FETCHES);
+        return services.clusterTime().tell(Message.newBuilder()).setFetchReply(reply);
+    }
+
+    private Failure notHere(Key key) {
+        String why = requireNonNullElse(help.whyUnleased(replicas.owning(key)), "the range is not on this server");
+        Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, why).toBuilder();
+        services.map().copyRoutes(new Span(key, Key.END), 1).forEach(route -> failure.addHints(route.hint()));
+        return failure.build();
+    }
+}

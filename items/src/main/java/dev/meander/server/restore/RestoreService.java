@@ -1,0 +1,63 @@
+package dev.meander.server.restore;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.BeginRestore;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.Message;
+import dev.meander.wire.RestoreStep;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the beginning of a restore in a range that this server leads. It replies once no replica can answer without that. */
+public record RestoreService(Services services, Replicas replicas) {
+    public void handle(BeginRestore request, Consumer<Message.Builder> reply) {
+        Consumer<Failure> refuse = failure -> reply.accept(Message.newBuilder().setFailure(failure));
+        Key key = Wire.key(request.getKey());
+        Failure unfit = whyUnfit(key, request.getNumber());
+        Replica replica = unfit == null ? replicas.owning(key) : null;
+        if (replica == null) {
+            refuse.accept(unfit != null ? unfit : replicas.notHere(key));
+            return;
+        }
+        Leadership leader = replica.leadership().orElse(null);
+        Failure obstacle = leader == null ? null : leader.obstacle();
+        Runnable lost = () -> refuse.accept(obstacle != null ? obstacle : replica.notLeader());
+        Consumer<@Nullable Object> complete = refusal -> {
+            if (refusal != null) {
+                refuse.accept((Failure) refusal);
+            } else if (replica.span().contains(key)) {
+                // Parts that have split off since have the entry too, and a range that has been absorbed takes it on.
+                LocateReply.Builder done =
+                        LocateReply.newBuilder().setNext(Wire.of(replica.span().end()));
+                reply.accept(Message.newBuilder().setLocateReply(done));
+            } else {
+                refuse.accept(replicas.notHere(key));
+            }
+        };
+        Command command = Command.newBuilder()
+                .setRestore(RestoreStep.newBuilder().setBegun(request.getNumber()))
+                .build();
+        if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
+            lost.run();
+        }
+    }
+
+    private @Nullable Failure whyUnfit(Key key, long number) {
+        if (!Span.GROUND.contains(key) && !Span.HOMES.contains(key)) {
+            return Wire.failure(Failure.Code.INVALID, "a restore begins on the ground and in the homes");
+        }
+        return services.version().current() < Protocol.SINCE_0_5
+                ? Wire.failure(Failure.Code.CONFLICT, "a restore needs `meander upgrade` first")
+                : RestoreFence.whyUnfit(number, services);
+    }
+}

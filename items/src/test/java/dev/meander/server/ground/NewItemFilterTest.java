@@ -1,0 +1,116 @@
+package dev.meander.server.ground;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Geo;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Counters;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.StepRequest;
+import org.junit.jupiter.api.Test;
+
+class NewItemFilterTest {
+    private static final ItemName BIKE = ItemName.of("bikes".getBytes(UTF_8), "1".getBytes(UTF_8));
+    private static final long CELL = Geo.cell(0, 0);
+
+    private final GroundState ground = unread(RangeMeta.getDefaultInstance());
+
+    @Test
+    void aRangeThatWasNeverReadNeedsItsRows() {
+        assertThat(ground.needsRows(arrival(5, true))).isTrue();
+    }
+
+    @Test
+    void onlyANewItemAboveTheFloorComesWithoutThem() {
+        GroundState floored = unread(RangeMeta.newBuilder().setFloor(5).build());
+        floored.loader().install();
+        floored.evict();
+
+        assertThat(floored.needsRows(arrival(6, true))).isFalse();
+        assertThat(floored.needsRows(arrival(6, false))).isTrue();
+        assertThat(floored.needsRows(arrival(5, true))).isTrue();
+    }
+
+    @Test
+    void aRepeatedStepCountsOnceAsItWouldInMemory() {
+        GroundState resident = unread(RangeMeta.getDefaultInstance());
+        resident.loader().install();
+        ground.loader().install();
+        ground.evict();
+        ColdRange cold = new ColdRange(ground);
+        cold.importing = true;
+        for (int copy = 0; copy < 2; copy++) {
+            resident.apply(arrival(5, true), new Changes());
+            cold.apply(arrival(5, true), () -> {});
+        }
+        assertThat(ground.meta()).isEqualTo(resident.meta());
+
+        ground.evict();
+        assertThat(ground.memoryBytes()).isZero();
+        assertThat(ground.needsRows(arrival(5, true))).isTrue();
+    }
+
+    @Test
+    void aLateCopyCannotOverwriteALaterChangeAlsoAfterASplit() {
+        ground.loader().install();
+        ground.apply(arrival(5, true), new Changes());
+        ground.apply(arrival(6, false), new Changes());
+        RangeState right = ground.splitOff(new Key(CELL, 0), new Changes());
+        right.evict();
+
+        assertThat(right.needsRows(arrival(5, true))).isTrue();
+        assertThat(right.needsRows(arrival(7, true))).isFalse();
+    }
+
+    @Test
+    void norOneThatWasLoaded() {
+        RangeState.Loader loader = ground.loader();
+        loader.row(
+                BIKE.groundKey(CELL),
+                BIKE.bytes(),
+                GroundRows.of(BIKE, arrival(6, false).getSteps().getSteps(0)));
+        loader.end();
+        loader.install();
+        ground.evict();
+
+        assertThat(ground.needsRows(arrival(5, true))).isTrue();
+    }
+
+    @Test
+    void oneLateStepOfAnImportDoesNotMakeTheNextOnesRead() {
+        ground.loader().install();
+        ground.apply(arrival(5, true), new Changes());
+        ground.evict();
+        ColdRange cold = new ColdRange(ground);
+        cold.importing = true;
+        Command.Builder entry = arrival(4, true).toBuilder();
+        entry.getStepsBuilder()
+                .addSteps(arrival(9, true).getSteps().getSteps(0).toBuilder().setCell(CELL + 1));
+        cold.apply(entry.build(), () -> {});
+        assertThat(ground.partAt(BIKE.groundKey(CELL + 1)).index()).isNull();
+        assertThat(ground.needsRows(arrival(8, true))).isFalse();
+    }
+
+    private static GroundState unread(RangeMeta meta) {
+        return new GroundState(Span.GROUND, meta, new Counters(), new Departures(0));
+    }
+
+    private static Command arrival(long version, boolean fresh) {
+        Change.Builder step = Change.newBuilder()
+                .setName(BIKE.toWire())
+                .setVersion(version)
+                .setArrive(true)
+                .setCell(CELL)
+                .setFresh(fresh);
+        return Command.newBuilder()
+                .setSteps(StepRequest.newBuilder().addSteps(step))
+                .build();
+    }
+}

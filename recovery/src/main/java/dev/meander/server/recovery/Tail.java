@@ -1,0 +1,94 @@
+package dev.meander.server.recovery;
+
+import com.google.protobuf.ByteString;
+import dev.meander.server.range.state.Commands;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import dev.meander.wire.LogEntry;
+import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that a copy has logged and not applied. Any of them may have been acknowledged, and nobody is left to say
+ * which, so a recovery takes them all, as the next leader would have.
+ */
+final class Tail {
+    private final List<Command> commands = new ArrayList<>();
+    private final List<ReplicaRecord> absorbed = new ArrayList<>();
+    private final List<RangeDescriptor> splitOff = new ArrayList<>();
+    private RangeDescriptor range;
+
+    /** {@code neighbours} finds the other copies on the same disk by range id, for a merge. */
+    Tail(ReplicaRecord record, LongFunction<@Nullable ReplicaRecord> neighbours) {
+        range = record.getRange();
+        for (LogEntry entry : record.getRaft().getEntriesList()) {
+            Command command = Commands.of(entry);
+            if (entry.hasMembers()) {
+                range = range.toBuilder()
+                        .setMembers(entry.getMembers())
+                        .setGeneration(range.getGeneration() + 1)
+                        .build();
+            } else if (command.hasRedescribe()) {
+                range = command.getRedescribe();
+            } else if (command.hasSplit()) {
+                List<RangeDescriptor> parts = command.getSplit().getPartsList();
+                range = parts.getFirst();
+                splitOff.addAll(parts.subList(1, parts.size()));
+                commands.add(command);
+            } else if (command.hasMerge()) {
+                ReplicaRecord right = neighbours.apply(range.getMerge().getRight());
+                if (right == null || right.getRange().getFrozenInto() != range.getId()) {
+                    // The later entries would be applied to rows that this disk does not have.
+                    return;
+                }
+                range = command.getMerge();
+                absorbed.add(right);
+                commands.add(command);
+            } else if (command.getActionCase() != Command.ActionCase.ACTION_NOT_SET) {
+                commands.add(command);
+            }
+        }
+    }
+
+    /** Those that change rows or spans, in order. */
+    List<Command> commands() {
+        return commands;
+    }
+
+    /** The versions of the patches among the commands' steps. */
+    List<Long> patches() {
+        return commands.stream()
+                .flatMap(command -> command.getSteps().getStepsList().stream())
+                .filter(Change::hasPatch)
+                .map(Change::getVersion)
+                .toList();
+    }
+
+    /** A new set of the items that the commands name. */
+    Set<ByteString> names() {
+        Set<ByteString> names = new HashSet<>();
+        for (Command command : commands) {
+            command.getSteps().getStepsList().forEach(step -> names.add(step.getName()));
+            command.getHome().getWritesList().forEach(write -> names.add(write.getName()));
+            command.getHome().getMend().getRowsList().forEach(row -> names.add(row.getName()));
+        }
+        return names;
+    }
+
+    /** The right range of each merge among the commands. */
+    List<ReplicaRecord> absorbed() {
+        return absorbed;
+    }
+
+    /** The ranges that are left at the end. */
+    List<RangeDescriptor> parts() {
+        return Stream.concat(Stream.of(range), splitOff.stream()).toList();
+    }
+}

@@ -1,0 +1,179 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Losses;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The items that are set back, given up or in doubt. Mending erases the evidence of that, so the servers save these lists first, and
+ * keep them until a run has shown them to the operator. A run that follows an interrupted one adds to them.
+ */
+final class DamageLists {
+    /** Of the names that are saved of each list. */
+    private static final int SAVED_BYTES = 256 << 10;
+
+    private final Function<Losses, CompletableFuture<Void>> store;
+    private final Tally setBack = new Tally();
+    private final Tally gone = new Tally();
+    private final Tally unsure = new Tally();
+    private final Set<String> files = new LinkedHashSet<>();
+    private final SpanSet badBlocks = new SpanSet();
+    private boolean inherited;
+    private long cluster;
+    private long serial;
+    private boolean changed;
+
+    /** Earlier runs have counted all items with a home key before this. */
+    private Key counted = Key.FIRST_HOME;
+
+    DamageLists(Function<Losses, CompletableFuture<Void>> store) {
+        this.store = store;
+    }
+
+    /**
+     * Call before anything is added.
+     *
+     * @param sameLoss false if ranges are lost now, which may harm items that an earlier run has found sound
+     */
+    void inherit(long cluster, Losses saved, boolean sameLoss) {
+        this.cluster = cluster;
+        serial = saved.getSerial();
+        setBack.inherit(saved.getSetBack());
+        gone.inherit(saved.getGone());
+        unsure.inherit(saved.getUnsure());
+        files.addAll(saved.getFilesList());
+        inherited = hasItems();
+        saved.getDamagedList().forEach(keys -> badBlocks.add(Wire.span(keys)));
+        if (sameLoss && saved.hasCountedTo()) {
+            counted = Wire.key(saved.getCountedTo());
+        }
+    }
+
+    boolean hasInherited() {
+        return inherited;
+    }
+
+    void add(ItemName name, ItemRepair.Harm harm) {
+        changed |= switch (harm) {
+            case NONE -> false;
+            case SET_BACK -> setBack.add(name);
+            // The file has a copy of it.
+            case LOST -> !unsure.names.contains(name) && gone.add(name);
+            case UNSURE -> unsure.add(name);
+        };
+    }
+
+    /** Where the rows of some unsure items are. */
+    void addFile(String file) {
+        changed |= files.add(file);
+    }
+
+    private boolean hasItems() {
+        return setBack.count + gone.count + unsure.count > 0;
+    }
+
+    /** Of a best copy. No survey shows it once its range has been founded, and other ranges may still be lost then. */
+    void addBadBlock(Span keys) {
+        changed = true;
+        badBlocks.add(keys);
+    }
+
+    /** Also those that interrupted runs have seen. */
+    SpanSet badBlocks() {
+        return badBlocks;
+    }
+
+    /** Before the items that have been added are mended. They include all with a home key before {@code end}. */
+    CompletableFuture<Void> save(Key end) {
+        if (!changed) {
+            return completedFuture(null);
+        }
+        changed = false;
+        Losses.Builder losses = Losses.newBuilder();
+        // A server of 0.4.0 would refuse the whole request for these.
+        if (unsure.count > 0) {
+            losses.setUnsure(unsure.toSave()).addAllFiles(files);
+        }
+        return send(losses.setSetBack(setBack.toSave())
+                .setGone(gone.toSave())
+                .addAllDamaged(Lists.transform(badBlocks.spans(), Wire::of))
+                .setCountedTo(Wire.of(Key.max(counted, end))));
+    }
+
+    /** Once they have been shown. */
+    CompletableFuture<Void> forget() {
+        return !hasItems() && badBlocks.isEmpty() ? completedFuture(null) : send(Losses.newBuilder());
+    }
+
+    private CompletableFuture<Void> send(Losses.Builder losses) {
+        return store.apply(losses.setCluster(cluster).setSerial(++serial).build());
+    }
+
+    Findings.Items setBack() {
+        return setBack.items();
+    }
+
+    Findings.Items gone() {
+        return gone.items();
+    }
+
+    Findings.Items unsure() {
+        return unsure.items();
+    }
+
+    List<String> files() {
+        return List.copyOf(files);
+    }
+
+    private final class Tally {
+        final Set<ItemName> names = new LinkedHashSet<>();
+        long count;
+        /** Earlier runs have counted items that they have not named. */
+        boolean unnamed;
+
+        void inherit(Losses.Items saved) {
+            saved.getFirstList().forEach(name -> names.add(ItemName.of(name)));
+            count = saved.getCount();
+            unnamed = count > names.size();
+        }
+
+        /** False for one that an earlier run has counted, and has not got to mend. */
+        boolean add(ItemName name) {
+            if (names.contains(name) || (unnamed && name.homeKey().isBefore(counted))) {
+                return false;
+            }
+            count++;
+            if (names.size() < Findings.Items.NAMED) {
+                names.add(name);
+            }
+            return true;
+        }
+
+        Losses.Items.Builder toSave() {
+            Losses.Items.Builder saved = Losses.Items.newBuilder().setCount(count);
+            long bytes = 0;
+            for (ItemName name : names) {
+                bytes += name.bytes().length;
+                if (bytes <= SAVED_BYTES) {
+                    saved.addFirst(name.toWire());
+                }
+            }
+            return saved;
+        }
+
+        Findings.Items items() {
+            return new Findings.Items(count, List.copyOf(names));
+        }
+    }
+}

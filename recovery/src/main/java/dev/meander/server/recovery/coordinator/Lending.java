@@ -1,0 +1,329 @@
+package dev.meander.server.recovery.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.range.store.Remnants;
+import dev.meander.server.recovery.Loans;
+import dev.meander.server.recovery.RecoveryService;
+import dev.meander.wire.Change;
+import dev.meander.wire.Copy;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Place;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RecoveryRequest.Lend;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Saves what only the other copies have, before the ground is founded from the best ones.
+ *
+ * <p>At the keys of a bad block, other copies lend their items. The homes would remove those that have been deleted, but
+ * they may be lost too. So every copy that can tell is asked here, about the lent items and the best copy's own. Outside
+ * the blocks only {@link Spares} are lent. All goes into the first state of the new ranges, and the spares that are in
+ * doubt go to the {@link UnsureFile} before that, so an interruption loses none of it.
+ */
+final class Lending {
+    private final Session session;
+    private final Plan plan;
+    private final DamageLists damageLists;
+    private final UnsureFile file;
+    private final long batchBytes;
+    private final Set<Copy> borrowers = new HashSet<>();
+
+    /** The highest version that is lent of each item, for the range that is being dealt with. */
+    private final Map<ByteString, Long> lent = new HashMap<>();
+
+    private Spares spares;
+
+    /** @param batchBytes how much memory the spares that are traced at a time may take */
+    Lending(Session session, Plan plan, DamageLists damageLists, UnsureFile file, long batchBytes) {
+        this.session = session;
+        this.plan = plan;
+        this.damageLists = damageLists;
+        this.file = file;
+        this.batchBytes = batchBytes;
+        this.spares = new Spares(batchBytes);
+    }
+
+    /** One at a time, since each question has a server rebuild a range. */
+    CompletableFuture<Void> run() {
+        plan.loans().forEach(loan -> damageLists.addBadBlock(loan.span()));
+        Iterator<Plan.Revival> ground = plan.revivals().stream()
+                .filter(revival -> Span.GROUND.overlaps(revival.span())
+                        && !revival.copies().isEmpty())
+                .iterator();
+        return session.inTurn(ground, this::lend)
+                .thenCompose(_ -> settleSpares())
+                .thenCompose(_ -> damageLists.save(Key.FIRST_HOME));
+    }
+
+    /** Once it has run: whether a range that is founded from this copy reads from others. */
+    boolean borrows(Copy best) {
+        return borrowers.contains(best);
+    }
+
+    private CompletableFuture<Void> lend(Plan.Revival revival) {
+        lent.clear();
+        Iterator<Plan.Loan> loans = plan.loans().stream()
+                .filter(loan -> revival.span().overlaps(loan.span()))
+                .iterator();
+        return session.inTurn(loans, this::lend)
+                .thenCompose(_ -> lendPatched(revival))
+                .thenCompose(_ -> findSpares(revival));
+    }
+
+    /** A small block can lie between nearly all keys, so only what the best copy lacks is lent. */
+    private CompletableFuture<Void> lend(Plan.Loan loan) {
+        if (loan.lenders().isEmpty() && plan.damagedHomes().isEmpty()) {
+            return completedFuture(null);
+        }
+        Map<Place, Long> held = new HashMap<>();
+        return list(loan.best(), loan.span(), items -> {
+                    items.forEach(item -> held.put(keyOf(item), item.getVersion()));
+                    return prune(loan, items);
+                })
+                .thenCompose(_ -> session.inTurn(
+                        loan.lenders().iterator(),
+                        lender -> list(
+                                lender,
+                                loan.span(),
+                                items -> lend(
+                                        loan,
+                                        lender,
+                                        items.stream()
+                                                .filter(item -> item.getVersion() > held.getOrDefault(keyOf(item), 0L))
+                                                .toList()))));
+    }
+
+    private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
+        return gone(loan, lender, lacking)
+                .thenCompose(gone -> lend(
+                        new Spares.Source(lender, loan.span(), loan.best()),
+                        lacking.stream().filter(item -> !gone.contains(item)).toList()));
+    }
+
+    private CompletableFuture<?> lend(Spares.Source source, List<Place> items) {
+        items.forEach(item -> lent.merge(item.getName(), item.getVersion(), Math::max));
+        return give(source, Lend.newBuilder().addAllItems(items));
+    }
+
+    /** The block may have held what removed an older row of the best copy, which then shows again. */
+    private CompletableFuture<?> prune(Plan.Loan loan, List<Place> items) {
+        return gone(loan, loan.best(), items)
+                .thenCompose(gone -> give(
+                        new Spares.Source(loan.best(), loan.span(), loan.best()),
+                        Lend.newBuilder()
+                                .addAllGone(
+                                        items.stream().filter(gone::contains).toList())));
+    }
+
+    /** A patch in the best copy's log may take an item from a bad block to any key, and another copy have taken it. */
+    private CompletableFuture<Void> lendPatched(Plan.Revival revival) {
+        Set<Long> patches = Set.copyOf(revival.copies().getFirst().getPatchesList());
+        return session.inTurn(
+                otherCopies(revival).filter(_ -> !patches.isEmpty()).iterator(),
+                source -> list(
+                        source.lender(),
+                        source.span(),
+                        items -> lend(
+                                source,
+                                items.stream()
+                                        .filter(item -> patches.contains(item.getVersion()))
+                                        .toList())));
+    }
+
+    private CompletableFuture<Void> findSpares(Plan.Revival revival) {
+        List<Spares.Source> sources =
+                otherCopies(revival).filter(this::mayHaveSpares).toList();
+        if (sources.isEmpty()) {
+            return completedFuture(null);
+        }
+        Map<ByteString, Long> seen = new HashMap<>();
+        return list(revival.copies().getFirst(), revival.span(), items -> {
+                    items.forEach(item -> seen.merge(item.getName(), item.getVersion(), Math::max));
+                    return completedFuture(null);
+                })
+                .thenCompose(_ -> session.inTurn(
+                        sources.iterator(),
+                        source -> list(
+                                source.lender(), source.span(), items -> addSpares(items.iterator(), source, seen))));
+    }
+
+    /** Nothing replaces a set-aside folder, and the comparison searches it for the items that it misses. A bad block can hide those. */
+    private boolean mayHaveSpares(Spares.Source source) {
+        Copy copy = source.lender();
+        Copy best = source.best();
+        boolean sameLog = copy.getRange().getId() == best.getRange().getId()
+                && copy.getLastTerm() == best.getLastTerm()
+                && copy.getLastIndex() == best.getLastIndex();
+        boolean replaced = copy.getFolder().isEmpty() || Remnants.isName(copy.getFolder());
+        return !sameLog && (replaced || !damageLists.badBlocks().isEmpty());
+    }
+
+    /** @param seen the highest version of each item in the better copies */
+    private CompletableFuture<Void> addSpares(Iterator<Place> items, Spares.Source source, Map<ByteString, Long> seen) {
+        while (items.hasNext()) {
+            Place item = items.next();
+            if (item.getVersion() > seen.getOrDefault(item.getName(), 0L)) {
+                seen.put(item.getName(), item.getVersion());
+                spares.add(item, source, lent.getOrDefault(item.getName(), 0L) >= item.getVersion());
+            }
+            if (spares.isFull()) {
+                return settleSpares().thenComposeAsync(_ -> addSpares(items, source, seen), session.loop);
+            }
+        }
+        return completedFuture(null);
+    }
+
+    /** Traces the batch. Those that have moved into a bad block are lent, and those in doubt are saved. */
+    private CompletableFuture<Void> settleSpares() {
+        Spares batch = spares;
+        spares = new Spares(batchBytes);
+        Set<Long> patches = new HashSet<>();
+        SpanSet emptyHomes = new SpanSet();
+        for (Plan.Revival revival : plan.revivals()) {
+            if (revival.copies().isEmpty()) {
+                emptyHomes.add(revival.span());
+            } else {
+                patches.addAll(revival.copies().getFirst().getPatchesList());
+            }
+        }
+        ListMultimap<Spares.Source, Place> needed = LinkedListMultimap.create();
+        ListMultimap<Spares.Source, Place> unsure = LinkedListMultimap.create();
+        return new Tracing(session, plan, batch)
+                .run()
+                .thenCompose(_ -> {
+                    for (Spares.Spare spare : batch.all()) {
+                        if (spare.leadsTo(damageLists.badBlocks(), patches)) {
+                            needed.put(spare.source, spare.place);
+                            // No home will be left to tell the comparison of this.
+                            if (emptyHomes.contains(spare.name().homeKey())) {
+                                damageLists.add(spare.name(), ItemRepair.Harm.SET_BACK);
+                            }
+                        } else if (!spare.lent && !spare.isObsolete()) {
+                            unsure.put(spare.source, spare.place);
+                        }
+                    }
+                    return session.inTurn(
+                            needed.keySet().iterator(),
+                            source -> give(
+                                    source, Lend.newBuilder().setSpares(true).addAllItems(needed.get(source))));
+                })
+                .thenCompose(
+                        _ -> session.inTurn(unsure.keySet().iterator(), source -> save(source, unsure.get(source))));
+    }
+
+    private CompletableFuture<Void> save(Spares.Source source, List<Place> unsure) {
+        // Other items may share their versions.
+        Set<Place> wanted = Set.copyOf(unsure);
+        List<Long> versions = unsure.stream().map(Place::getVersion).toList();
+        return eachPage(source.lender(), source.span(), versions, page -> {
+            List<Change> rows = page.stream()
+                    .filter(row -> wanted.contains(Loans.placeOf(row)))
+                    .toList();
+            if (!rows.isEmpty()) {
+                damageLists.addFile(file.append(rows));
+                rows.forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.UNSURE));
+            }
+            return completedFuture(null);
+        });
+    }
+
+    /** Not those from before an earlier recovery, which may hold what has been deleted since. */
+    private static Stream<Spares.Source> otherCopies(Plan.Revival revival) {
+        Copy best = revival.copies().getFirst();
+        return revival.copies().stream()
+                .skip(1)
+                .filter(copy -> Ids.epochOf(copy.getGeneration()) == Ids.epochOf(best.getGeneration()))
+                .flatMap(copy -> copy.getPartsList().stream()
+                        .map(Wire::span)
+                        .filter(revival.span()::overlaps)
+                        .map(part -> new Spares.Source(copy, part.intersect(revival.span()), best)));
+    }
+
+    private CompletableFuture<Void> list(Copy source, Span span, Function<List<Place>, CompletableFuture<?>> take) {
+        return eachPage(
+                source,
+                span,
+                List.of(),
+                items -> take.apply(items.stream().map(Loans::placeOf).toList()));
+    }
+
+    private CompletableFuture<Void> eachPage(
+            Copy source, Span span, List<Long> versions, Function<List<Change>, CompletableFuture<?>> take) {
+        if (span.isEmpty()) {
+            return completedFuture(null);
+        }
+        RecoveryRequest.Builder borrow = RecoveryRequest.newBuilder().setKey(Wire.of(span.start()));
+        borrow.getBorrowBuilder().setSource(source).setEnd(Wire.of(span.end())).addAllVersions(versions);
+        // Nothing is left to save of a lagging copy that its server has erased since the survey.
+        Predicate<Failure> harmless = failure -> failure.getCause().equals(RecoveryService.COPY_ERASED)
+                && plan.revivals().stream()
+                        .noneMatch(revival -> revival.copies().indexOf(source) == 0);
+        return session.ask(source.getNode(), borrow, harmless).thenCompose(page -> {
+            Key next = page.hasNext() ? Wire.key(page.getNext()) : span.end();
+            return take.apply(page.getFoundList())
+                    .thenCompose(_ -> eachPage(source, new Span(next, span.end()), versions, take));
+        });
+    }
+
+    private CompletableFuture<?> give(Spares.Source source, Lend.Builder lend) {
+        if (lend.getItemsCount() + lend.getGoneCount() == 0) {
+            return completedFuture(null);
+        }
+        borrowers.add(source.best());
+        lend.setLender(source.lender()).setSpan(Wire.of(source.span()));
+        return session.ask(source.best().getNode(), RecoveryRequest.newBuilder().setLend(lend));
+    }
+
+    private CompletableFuture<Set<Place>> gone(Plan.Loan loan, Copy source, List<Place> places) {
+        List<RecoveryRequest.Deny.Builder> questions = new ArrayList<>();
+        for (Copy home : plan.damagedHomes()) {
+            Span keys = Wire.span(home.getRange());
+            questions.add(RecoveryRequest.Deny.newBuilder()
+                    .setWitness(home)
+                    .addAllItems(places.stream()
+                            .filter(item ->
+                                    keys.contains(ItemName.of(item.getName()).homeKey()))
+                            .toList()));
+        }
+        Copy ground = loan.witness();
+        if (ground != null && !ground.equals(source)) {
+            questions.add(RecoveryRequest.Deny.newBuilder()
+                    .setWitness(ground)
+                    .setSpan(Wire.of(loan.span()))
+                    .addAllItems(places));
+        }
+        questions.removeIf(question -> question.getItemsCount() == 0);
+        Set<Place> gone = new HashSet<>();
+        return session.each(
+                        questions,
+                        question -> session.ask(
+                                        question.getWitness().getNode(),
+                                        RecoveryRequest.newBuilder().setDeny(question))
+                                .thenAccept(reply -> gone.addAll(reply.getGoneList())))
+                .thenApply(_ -> gone);
+    }
+
+    private static Place keyOf(Place item) {
+        return Loans.at(item.getName(), item.getCell());
+    }
+}

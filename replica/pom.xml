@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.meander</groupId>
+    <artifactId>meander</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>meander-replica</artifactId>
+  <description>The replicas of one server: Raft groups, leases, checkpoints, snapshots and the links to its peers</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-placement</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,4 @@
+/**
+ * The settings of a server, how it is started, and how it divides its heap.
+ */
+package dev.meander.server.config;

@@ -1,0 +1,184 @@
+package dev.meander.server.range;
+
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.lease.MembershipLease;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.core.Replica.Status;
+import dev.meander.server.range.core.ReplicaTable;
+import dev.meander.server.range.lifecycle.Lifecycle;
+import dev.meander.server.range.snapshot.SnapshotSender;
+import dev.meander.server.transport.Peers;
+import dev.meander.wire.Absent;
+import dev.meander.wire.Declined;
+import dev.meander.wire.Grant;
+import dev.meander.wire.MergeSignal;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.ReaderReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hands each part of a peer's batch to the replica that it is for. */
+final class Inbox {
+    private static final long EARLY_NANOS = 1_000_000_000L;
+    private static final int MAX_EARLY_RANGES = 1024;
+    private static final int MAX_EARLY_MESSAGES = 4;
+
+    private record Early(long sinceNanos, List<RaftMessage> messages) {}
+
+    private final Services services;
+    private final ReplicaTable table;
+    private final Lifecycle lifecycle;
+    private final Peers peers;
+    private final SnapshotSender snapshotSender;
+    private final MembershipLease membership;
+
+    /** A new range's first election often arrives a moment before the split has been applied and saved here. */
+    private final Map<Long, Early> early = new HashMap<>();
+
+    Inbox(
+            Services services,
+            ReplicaTable table,
+            Lifecycle lifecycle,
+            Peers peers,
+            SnapshotSender snapshotSender,
+            MembershipLease membership) {
+        this.services = services;
+        this.table = table;
+        this.lifecycle = lifecycle;
+        this.peers = peers;
+        this.snapshotSender = snapshotSender;
+        this.membership = membership;
+    }
+
+    void deliver(PeerBatch batch) {
+        batch.getRaftList().forEach(this::deliver);
+        for (ReaderReport report : batch.getReportsList()) {
+            Replica replica = table.get(report.getRange());
+            if (replica != null && replica.raft().term() == report.getTerm()) {
+                replica.leadership().ifPresent(leader -> leader.receive(report));
+            }
+        }
+        for (Grant grant : batch.getGrantsList()) {
+            Replica replica = table.get(grant.getRange());
+            if (replica != null && replica.self() == grant.getTo()) {
+                replica.lease.receive(grant, peers.view(batch.getFrom()).epochs());
+            }
+        }
+        for (RangeHint hint : batch.getHintsList()) {
+            services.map().learn(hint);
+            Replica replica = table.get(hint.getRange().getId());
+            if (replica != null) {
+                lifecycle.removeIfGarbage(replica);
+            }
+        }
+        for (Absent absent : batch.getAbsentList()) {
+            Replica replica = table.get(absent.getRange());
+            // Without a leader any replica sends its copy: the absent one may be the missing vote.
+            if (replica != null && (replica.raft().isLeader() || replica.raft().leader() == 0)) {
+                snapshotSender.send(replica, absent.getReplica());
+            }
+        }
+        for (Declined declined : batch.getDeclinedList()) {
+            Replica replica = table.get(declined.getRange());
+            if (replica != null) {
+                replica.raft().giveUpTransferTo(declined.getReplica());
+            }
+        }
+        batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));
+    }
+
+    private void deliver(MergeSignal signal, long sender) {
+        Replica replica = table.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
+        if (replica == null) {
+            return;
+        }
+        replica.leadership().ifPresent(leader -> leader.receive(signal, sender));
+        if (signal.getKind() == MergeSignal.Kind.FREEZE) {
+            replica.reportFrozen();
+        } else if (signal.getKind() == MergeSignal.Kind.THAW) {
+            long leader = Ids.nodeOf(replica.raft().leader());
+            if (leader != 0 && leader != sender && !replica.raft().isLeader()) {
+                // The link between the two leaders may have broken since the freeze.
+                peers.to(leader).addMerges(signal);
+            }
+            peers.to(sender).addHints(replica.hint());
+        }
+    }
+
+    private void deliver(RaftMessage message) {
+        Replica replica = table.get(message.getRange());
+        if (replica != null
+                && isVoteFor(message)
+                && !membership.mayLead(replica, services.loop().nanos())) {
+            return;
+        }
+        long sender = Ids.nodeOf(message.getFrom());
+        if (replica != null && message.getType() == RaftMessage.Type.CAMPAIGN_NOW && !mayServe(replica)) {
+            replica.decline(message);
+            return;
+        }
+        if (replica != null && replica.self() < message.getTo()) {
+            // This node has been added again, so the replica that it still holds was removed.
+            lifecycle.destroy(replica);
+            replica = null;
+        }
+        if (replica == null) {
+            if (!lifecycle.displacement.isGone(message.getRange(), message.getTo())) {
+                keep(message);
+                peers.to(sender)
+                        .addAbsent(
+                                Absent.newBuilder().setRange(message.getRange()).setReplica(message.getTo()));
+            }
+        } else if (replica.self() == message.getTo()) {
+            if (replica.status == Status.ACTIVE) {
+                replica.receive(message);
+            } else {
+                keep(message);
+            }
+            if (message.getType() == RaftMessage.Type.PRE_VOTE
+                    && !Wire.isMember(replica.descriptor(), message.getFrom())) {
+                peers.to(sender).addHints(replica.hint());
+            }
+        }
+    }
+
+    /** Not so just after a start, until this server has asked around. */
+    private boolean mayServe(Replica replica) {
+        long now = services.loop().nanos();
+        return membership.mayLead(replica, now) && membership.mayWrite(replica, now);
+    }
+
+    private static boolean isVoteFor(RaftMessage message) {
+        return message.getType() == RaftMessage.Type.PRE_VOTE_REPLY || message.getType() == RaftMessage.Type.VOTE_REPLY;
+    }
+
+    private void keep(RaftMessage message) {
+        if (early.size() < MAX_EARLY_RANGES && message.getSerializedSize() < 4096) {
+            long now = services.loop().nanos();
+            List<RaftMessage> kept =
+                    early.computeIfAbsent(message.getRange(), range -> new Early(now, new ArrayList<>())).messages;
+            if (kept.size() < MAX_EARLY_MESSAGES) {
+                kept.add(message);
+            }
+        }
+    }
+
+    void redeliver(Replica replica) {
+        Early kept = early.remove(replica.id());
+        if (kept != null) {
+            kept.messages.stream()
+                    .filter(message -> message.getTo() == replica.self())
+                    .forEach(replica::receive);
+        }
+    }
+
+    void tick(long nowNanos) {
+        early.values().removeIf(kept -> nowNanos - kept.sinceNanos > EARLY_NANOS);
+    }
+}

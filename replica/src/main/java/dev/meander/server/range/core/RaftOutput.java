@@ -1,0 +1,154 @@
+package dev.meander.server.range.core;
+
+import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Offers;
+import dev.meander.raft.Output;
+import dev.meander.raft.Raft;
+import dev.meander.server.base.Urgency;
+import dev.meander.server.range.health.SyncMonitor;
+import dev.meander.server.transport.Peers;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RaftState;
+
+/** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
+final class RaftOutput implements Output {
+    private static final long MAX_BEHIND_BYTES = 4 << 20;
+    private static final long SLOW_TRIP_NANOS = 1_000_000;
+
+    private final Replica replica;
+    private final Raft raft;
+    private final ReplicaHost.Store store;
+    private final Peers peers;
+    private final SyncMonitor syncMonitor;
+    /** A synced write of entries that Raft has yet to be told of, or 0. */
+    private long withheldToken;
+    /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
+    private long promptFollower;
+    /** As a follower: the leader waits for the reply to a heartbeat, or for the log to be synced up to here. */
+    private boolean replyAwaited;
+
+    private long awaitedIndex;
+
+    RaftOutput(Replica replica, ReplicaHost.Parts parts) {
+        this.replica = replica;
+        this.raft = replica.raft();
+        this.store = parts.store();
+        this.peers = parts.peers();
+        this.syncMonitor = parts.syncMonitor();
+    }
+
+    void received(RaftMessage message) {
+        if (message.getUnhurried()) {
+            return;
+        }
+        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+            replyAwaited = true;
+        } else if (message.getEntriesCount() > 0) {
+            awaitedIndex = Math.max(awaitedIndex, message.getIndex() + message.getEntriesCount());
+        }
+    }
+
+    void flush() {
+        raft.setOffers(offers());
+        raft.flush(this);
+    }
+
+    private Offers offers() {
+        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
+        if (!raft.isLeader()
+                || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
+            return Offers.NONE;
+        }
+        // Syncing before sending costs the time of one sync, and saves half of the messages.
+        if (peers.roundTripNanos() > Math.max(SLOW_TRIP_NANOS, syncMonitor.usualNanos())) {
+            return Offers.WITH_ENTRIES;
+        }
+        // Only readers are waited for.
+        return replica.kind() == RangeKind.GROUND ? Offers.AFTER_ENTRIES : Offers.NONE;
+    }
+
+    @Override
+    public void send(RaftMessage.Builder message) {
+        if (raft.isLeader()) {
+            message.setComplete(replica.complete()).setLogBase(raft.baseIndex());
+        }
+        replica.quiescence.stamp(message);
+        Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);
+        peers.send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
+    }
+
+    private Urgency urgency(RaftMessage.Builder message) {
+        return switch (message.getType()) {
+            case APPEND -> {
+                if (message.getEntriesCount() > 0) {
+                    // One follower is enough only if it learns of the leader's sync too, and so can expose an old disk.
+                    boolean synced = message.getSynced() == message.getIndex() + message.getEntriesCount();
+                    yield synced && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
+                            ? Urgency.TICK
+                            : Urgency.ROUND;
+                }
+                // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
+                yield replica.kind() == RangeKind.HOME || message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+            }
+            case APPEND_REPLY -> {
+                boolean awaited = awaitedIndex != 0;
+                awaitedIndex = message.getIndex() < awaitedIndex ? awaitedIndex : 0;
+                yield awaited ? Urgency.ROUND : Urgency.TICK;
+            }
+            case HEARTBEAT -> message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+            case HEARTBEAT_REPLY -> {
+                boolean awaited = replyAwaited;
+                replyAwaited = false;
+                yield awaited ? Urgency.ROUND : Urgency.BEAT;
+            }
+            default -> Urgency.ROUND;
+        };
+    }
+
+    /** The other follower takes over as soon as it is ahead, which its batches let it be within two ticks. */
+    private boolean isPrompt(long follower) {
+        if (raft.match(follower) > raft.match(promptFollower)) {
+            promptFollower = follower;
+        }
+        return follower == promptFollower || !raft.isQuorumWith(promptFollower);
+    }
+
+    @Override
+    public void persist(RaftState change, long token) {
+        boolean hasEntries = change.getEntriesCount() > 0;
+        store.log(replica, withoutHearsay(change), syncMonitor.watch(() -> {
+            if (hasEntries && isBehind()) {
+                withheldToken = token;
+            } else {
+                raft.persisted(token);
+            }
+            replica.wake();
+        }));
+    }
+
+    void releaseIfCaughtUp() {
+        if (withheldToken != 0 && !isBehind()) {
+            raft.persisted(withheldToken);
+            withheldToken = 0;
+            replica.wake();
+        }
+    }
+
+    /** A follower that is far behind in applying acknowledges nothing, so its leader's window bounds its log. */
+    private boolean isBehind() {
+        return !raft.isLeader()
+                && replica.applied() < raft.commit()
+                && (store.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);
+    }
+
+    /** The batch of the log has the hearsay of all its entries once, and only what is news. */
+    private static RaftState withoutHearsay(RaftState change) {
+        RaftState.Builder bare = change.toBuilder();
+        for (int i = 0; i < change.getEntriesCount(); i++) {
+            if (change.getEntries(i).getHearsayCount() > 0) {
+                bare.setEntries(i, change.getEntries(i).toBuilder().clearHearsay());
+            }
+        }
+        return bare.build();
+    }
+}

@@ -1,0 +1,273 @@
+package dev.meander.server.range.core;
+
+import static dev.meander.server.base.Counters.Event.SPLITS_BY_LOAD;
+import static dev.meander.server.base.Counters.Event.SPLITS_BY_SIZE;
+
+import dev.meander.geo.Cells;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.placement.Policy;
+import dev.meander.placement.Traffic;
+import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.Rate;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.wire.RangeLoad;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
+ * written and the centres lately searched. A crowd's load counts as what it will be in a few seconds if it goes on
+ * rising.
+ */
+public final class SplitPolicy {
+    /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
+    public static final double CROWD_DENSITY = 4;
+
+    private static final int SAMPLE = 512;
+    private static final int MAX_WAYS = 8;
+    private static final int MAX_HOT_WAYS = 16;
+    private static final int MIN_ITEMS_PER_HOT_PART = 64;
+    private static final long HOT_FOR_NANOS = 400_000_000L;
+    /** Load that has risen everywhere leaves pieces nowhere to go, and is often a burst that is over by then. */
+    private static final long LASTING_NANOS = 5_000_000_000L;
+    /** A smoothed rate stays high long after one gust, such as the steps that homes send again after a failure. */
+    private static final long STILL_NANOS = 250_000_000L;
+    /** A range that is emptier than this may be one of a crowd's pieces, which are all hot together. */
+    private static final double PIECE_FULLNESS = 0.25;
+
+    private static final int MANY = 3;
+    /** Rates need this long, after a split or an election, to be worth acting on. */
+    private static final long MEASURE_NANOS = 400_000_000L;
+
+    private static final double TREND_NANOS = 2e9;
+    /** The lag of a smoothed rate, and the time that it takes to split a range and move its pieces. */
+    private static final double AHEAD_NANOS = 4e9;
+    /** A surge is usually still growing, and pieces that are hot again at once split again rather than move. */
+    private static final double HEADROOM = 2;
+    /** Each cut may shift by one of this many steps per part, to fall on a rounder cell border. */
+    private static final int STEPS_PER_PART = 10;
+
+    /** The range that is led here, and the load round it. */
+    public interface Range {
+        Span span();
+
+        RangeState state();
+
+        /** Whether its state can give its quantiles; if not, it will soon. */
+        boolean knowsQuantiles();
+
+        /** The limits that hold for it now. */
+        Policy policy();
+
+        /** Whether it has far more than its share of this server's work. */
+        boolean isCrowded();
+
+        boolean isImporting();
+
+        /** Of ground ranges. */
+        Stream<SplitPolicy> othersLedHere();
+    }
+
+    private final Range range;
+    private final Services services;
+    private final RangeKind kind;
+    private final Rate writes;
+    private final Rate ownReads;
+    private final Rate repeatedReads;
+    private final Key[] written = new Key[SAMPLE];
+    private final Circle[] searched = new Circle[SAMPLE];
+    private long writeCount;
+    private long searchCount;
+    private Span span;
+    private long coolNanos;
+    /** The last tick that followed writes of at least half the smoothed rate. */
+    private long writtenNanos;
+
+    private long countAtTick;
+    private long measuringNanos;
+    private long tickNanos;
+    /** Its traffic, smoothed once more. It lags by {@link #TREND_NANOS}, so the gap between the two gives the slope. */
+    private Traffic earlier = Traffic.NONE;
+    /** The heat that it is heading for. */
+    private double forecast;
+
+    private double heat;
+
+    public SplitPolicy(Range range, Services services) {
+        this.services = services;
+        this.kind = RangeKind.of(range.span().start());
+        this.range = range;
+        this.coolNanos = services.loop().nanos();
+        this.writes = new Rate(coolNanos);
+        this.ownReads = new Rate(coolNanos);
+        this.repeatedReads = new Rate(coolNanos);
+        this.measuringNanos = coolNanos;
+        this.span = range.span();
+    }
+
+    void recordWrite(Key key) {
+        writes.add(1);
+        written[(int) (writeCount++ % SAMPLE)] = key;
+    }
+
+    /** The leader's own searches stand for those of all replicas. */
+    void recordSearch(Circle circle, double micros, double repeatedMicros) {
+        ownReads.add(micros);
+        repeatedReads.add(repeatedMicros);
+        searched[(int) (searchCount++ % SAMPLE)] = circle;
+    }
+
+    public double writesPerSecond() {
+        return writes.perSecond();
+    }
+
+    private double fullness() {
+        RangeState state = range.state();
+        return range.policy().fullness(kind, (double) state.items(), (double) state.bytes());
+    }
+
+    void describe(RangeLoad.Builder load, double readMicros) {
+        load.setWrites((float) writes.perSecond())
+                .setReadMicros((float) readMicros)
+                .setRepeatedMicros((float) repeated(readMicros))
+                .setCrowded(isCrowded())
+                .setHotReadMicros((float) range.policy().hotReadMicros())
+                .setHeat((float) forecast)
+                .setUnmeasured(!isMeasured(services.loop().nanos()));
+    }
+
+    void tick(long nowNanos, double readMicros) {
+        writes.update(nowNanos);
+        ownReads.update(nowNanos);
+        repeatedReads.update(nowNanos);
+        if (!span.equals(range.span())) {
+            span = range.span();
+            writes.restart(nowNanos);
+            measuringNanos = nowNanos;
+        }
+        Traffic now = new Traffic(loadWrites(), readMicros - repeated(readMicros));
+        boolean measured = isMeasured(nowNanos);
+        double elapsed = (double) (nowNanos - tickNanos);
+        tickNanos = nowNanos;
+        if ((double) (writeCount - countAtTick) * 1e9 >= writes.perSecond() / 2 * elapsed) {
+            writtenNanos = nowNanos;
+        }
+        countAtTick = writeCount;
+        earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
+        heat = range.policy().heat(now.writes(), now.readMicros());
+        double rise = isCrowded() ? Math.max(0, heat - range.policy().heat(earlier.writes(), earlier.readMicros())) : 0;
+        boolean wasCool = forecast <= 1;
+        forecast = measured && kind == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
+        // The tick before may be long ago, as an idle range skips them.
+        if (forecast <= 1 || wasCool) {
+            coolNanos = nowNanos;
+        }
+    }
+
+    /** Searches that span many pieces cost each piece as much again, so smaller pieces would only multiply this. */
+    private double repeated(double readMicros) {
+        return readMicros * Math.min(1, repeatedReads.perSecond() / Math.max(1, ownReads.perSecond()));
+    }
+
+    private boolean isCrowded() {
+        return kind == RangeKind.GROUND && range.isCrowded();
+    }
+
+    private boolean isMeasured(long nowNanos) {
+        return span.equals(range.span()) && nowNanos - measuringNanos >= MEASURE_NANOS;
+    }
+
+    /** Where to split now; usually nowhere. */
+    List<Key> choose(long nowNanos, double readMicros) {
+        double size = fullness();
+        if (size > 1 && range.state().items() > 1 && range.knowsQuantiles()) {
+            services.counters().count(SPLITS_BY_SIZE);
+            return cutItems(ways(size, MAX_WAYS));
+        }
+        long hotNanos = nowNanos - coolNanos;
+        boolean due = hotNanos >= HOT_FOR_NANOS
+                && isStillLoaded(nowNanos, readMicros)
+                && (hotNanos >= LASTING_NANOS || !isOneOfMany());
+        return due ? byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
+    }
+
+    /** Whether much of the other ground that is led here is loaded too, and not far less densely. Of a few, all must be. */
+    private boolean isOneOfMany() {
+        List<SplitPolicy> others = range.othersLedHere()
+                .filter(other -> other.fullness() > PIECE_FULLNESS)
+                .toList();
+        long warm = others.stream().filter(other -> other.heat > Policy.WARM).count();
+        double otherHeat = others.stream().mapToDouble(other -> other.heat).sum();
+        double otherFullness =
+                others.stream().mapToDouble(SplitPolicy::fullness).sum();
+        return warm >= Math.max(Math.min(MANY, others.size()), others.size() / 2)
+                && heat * otherFullness < CROWD_DENSITY * otherHeat * fullness();
+    }
+
+    private boolean isStillLoaded(long nowNanos, double readMicros) {
+        return nowNanos - writtenNanos < STILL_NANOS
+                || range.policy().heat(0, readMicros - repeated(readMicros))
+                        >= range.policy().heat(loadWrites(), 0);
+    }
+
+    /** Cuts into at most this many parts of equal load. None if the load is all on one key, or the range is tiny. */
+    List<Key> byLoad(int wanted, long nowNanos, double readMicros) {
+        long items = range.state().items();
+        if (kind != RangeKind.GROUND || items < 2 * MIN_ITEMS_PER_HOT_PART || !range.knowsQuantiles()) {
+            return List.of();
+        }
+        coolNanos = nowNanos;
+        int ways = Math.clamp(Math.min(wanted, items / MIN_ITEMS_PER_HOT_PART), 2, MAX_HOT_WAYS);
+        double writeHeat = range.policy().heat(loadWrites(), 0);
+        double readHeat = range.policy().heat(0, readMicros - repeated(readMicros));
+        List<Key> keys = new ArrayList<>();
+        addInside(Arrays.stream(written).filter(Objects::nonNull), writeHeat / Math.max(writeHeat, readHeat), keys);
+        addInside(
+                Arrays.stream(searched).filter(Objects::nonNull).map(circle -> new Key(circle.cell(), 0)),
+                readHeat / Math.max(writeHeat, readHeat),
+                keys);
+        keys.sort(null);
+        // With no sample to go by, as when other replicas get all the searches, load is taken to follow the items.
+        List<Key> cuts = searchCount == 0 && readHeat > writeHeat ? cutItems(ways) : cuts(keys, ways);
+        if (cuts.stream().anyMatch(span.start()::isBefore)) {
+            services.counters().count(SPLITS_BY_LOAD);
+        }
+        return cuts;
+    }
+
+    private double loadWrites() {
+        return range.isImporting() ? 0 : writes.perSecond();
+    }
+
+    private void addInside(Stream<Key> sample, double share, List<Key> keys) {
+        sample.limit(Math.round(share * SAMPLE)).filter(span::contains).forEach(keys::add);
+    }
+
+    private static int ways(double excess, int most) {
+        return Math.clamp((long) Math.ceil(excess * 1.5), 2, most);
+    }
+
+    private List<Key> cutItems(int ways) {
+        return kind == RangeKind.GROUND
+                ? cuts(range.state().quantiles(ways * STEPS_PER_PART), ways)
+                : range.state().quantiles(ways);
+    }
+
+    private static List<Key> cuts(List<Key> sorted, int ways) {
+        List<Key> cuts = new ArrayList<>();
+        int slack = Math.max(1, sorted.size() / (ways * STEPS_PER_PART));
+        for (int i = 1; i < ways && !sorted.isEmpty(); i++) {
+            int at = i * sorted.size() / ways;
+            Key low = sorted.get(Math.max(0, at - slack));
+            Key high = sorted.get(Math.min(sorted.size() - 1, at + slack));
+            cuts.add(low.isBefore(high) ? Cells.coarseBetween(low, high) : high);
+        }
+        return cuts;
+    }
+}

@@ -1,0 +1,490 @@
+package dev.meander.server.range.memory;
+
+import static dev.meander.server.base.Counters.Event.PAGES_EVICTED;
+import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
+import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
+import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
+import static dev.meander.server.range.state.RangeState.Shortage.MIN_STAY_NANOS;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.core.ReplicaHost;
+import dev.meander.server.range.core.ReplicaTable;
+import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.state.RangeState.Shortage;
+import dev.meander.server.range.store.Persistence;
+import dev.meander.storage.Disk;
+import dev.meander.wire.Change;
+import dev.meander.wire.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps rows in memory within the budget. While there is ample room it loads whole ranges in the background. Otherwise each
+ * range reads the parts that it needs, and one hand goes round all ranges for them to give up what has not been used.
+ * Room is made before a read begins.
+ */
+public final class Residency implements ReplicaHost.Memory {
+    private static final int MAX_READS = 4;
+
+    /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
+    private static final long WANTED_NANOS = 1_000_000_000L;
+
+    /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
+    private static final int BYTES_PER_ITEM = 40;
+
+    private static final double FILL_TO = 0.8;
+
+    /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
+    private static final double ALL_FIT_IN = 0.9;
+
+    /** However large the disk's indexes, this share of the budget is left for rows. */
+    private static final double LEAST_ROWS_SHARE = 1.0 / 8;
+
+    /** Pages in use are cut until so many would fill the budget, and to this size in any case. */
+    private static final int LEAST_PAGES = 256;
+
+    private static final long LARGEST_PAGE_BYTES = 1 << 20;
+    /** An import may go on a little after it counts as over. */
+    private static final long IMPORT_TAIL_NANOS = 300_000_000L;
+
+    private final Services services;
+    private final ReplicaTable table;
+    private final Persistence persistence;
+
+    private final Disk disk;
+    private final long budget;
+    private final PartialReads forLogs;
+    private final PartialReads forSearches;
+    /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
+    private final Map<Replica, RangeState.Loader> reading = new LinkedHashMap<>();
+
+    /** Replicas that an import is filling on disk alone, and when it last did. */
+    private final Map<Replica, Long> imported = new HashMap<>();
+
+    /** Replicas that an import has filled so, and that have yet to be loaded. */
+    private final Set<Replica> leftOnDisk = new HashSet<>();
+
+    /** When one of those was last being loaded. */
+    private long warmingNanos = Long.MIN_VALUE / 2;
+
+    /** Those that hold up a log or a home come first, since writes wait for every replica and a search for any. */
+    private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
+
+    /** When each range that may not be evicted yet was loaded. */
+    private final Map<Replica, Long> staying = new HashMap<>();
+
+    private final List<Runnable> listeners = new ArrayList<>();
+    private boolean importing;
+    private int reads;
+
+    /** Of rows and logs, as of the last tick, load or eviction. */
+    private long used;
+
+    /** The homes' part of that. */
+    private long homeBytes;
+
+    /** Set aside for the reads in progress. */
+    private long loadBytes;
+
+    private long logBytes;
+
+    /** Whether every range would fit whole, as of the last tick. Pages are then only a stopgap, and far dearer for each row. */
+    private boolean allFit;
+
+    /** The budget without the disk's indexes. */
+    private long rowBudget;
+
+    /** In the range that is next to shed rows. */
+    private Key hand = Key.FIRST;
+
+    public Residency(Services services, ReplicaTable table, Persistence persistence, Disk disk) {
+        this.services = services;
+        this.table = table;
+        this.persistence = persistence;
+
+        this.disk = disk;
+        this.budget = services.settings().memoryBytes();
+        this.rowBudget = budget;
+        this.forLogs = new PartialReads(services, disk, persistence.work, new PartialBudget(), 0);
+        this.forSearches = new PartialReads(services, disk, persistence.work, new PartialBudget(), MIN_STAY_NANOS);
+    }
+
+    @Override
+    public boolean isImporting() {
+        return importing;
+    }
+
+    public void setImporting(boolean importing) {
+        this.importing = importing;
+    }
+
+    public void onLoaded(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public boolean isLoading(Replica replica) {
+        return !reading.isEmpty() && reading.containsKey(replica);
+    }
+
+    @Override
+    public boolean isAwaited(Replica replica) {
+        return isLoading(replica) || wanted.contains(replica);
+    }
+
+    @Override
+    public boolean hasRoomForLogs() {
+        return logBytes < budget / 8;
+    }
+
+    /**
+     * Whether the replica can apply the command now; if not, its rows will soon be in memory. A range that an import
+     * finds empty leaves memory, since loading it once afterwards, in key order, costs a fraction of inserting its rows.
+     */
+    @Override
+    public boolean prepare(Replica replica, Command command, long nowNanos) {
+        RangeState state = replica.state();
+        replica.usedNanos = nowNanos;
+        if (state.resident()) {
+            if (!isWorthShedding(replica) || state.needsRows(command) || !state.mayEvict(shortage(true))) {
+                return true;
+            }
+            evict(replica);
+            services.counters().count(RANGES_FILLED_ON_DISK);
+        }
+        if (isImportedInto(replica) && !state.needsRows(command)) {
+            imported.put(replica, nowNanos);
+            leftOnDisk.add(replica);
+        }
+        if (allFit && leftOnDisk.contains(replica) && changesOldItems(command)) {
+            // With pages it would apply one entry for each wait for the disk, until the import counts as over.
+            load(replica);
+        }
+        return state.prepare(command, readsFor(replica));
+    }
+
+    private static boolean changesOldItems(Command command) {
+        return (command.hasHome() && !command.getHome().getFresh())
+                || !command.getSteps().getStepsList().stream().allMatch(Change::getFresh);
+    }
+
+    /** Whether what an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
+    public boolean isWarming() {
+        return services.loop().nanos() - warmingNanos
+                < services.map().failover().catchUpNanos();
+    }
+
+    @Override
+    public RangeState.Reads readsFor(Replica replica) {
+        return new ReplicaReads(replica, forLogs);
+    }
+
+    public RangeState.@Nullable Reads readsForSearch(Replica replica) {
+        replica.usedNanos = services.loop().nanos();
+
+        return forSearches.isBehind() ? null : new ReplicaReads(replica, forSearches);
+    }
+
+    /**
+     * True if a search had better wait for the whole range, which is then loaded next. Where all ranges fit, reading
+     * pages meanwhile would take the threads and the time that loading needs.
+     */
+    public boolean loadsWholeForSearch(Replica replica) {
+        if (!allFit || isImportedInto(replica) || !isLoadable(replica)) {
+            return false;
+        }
+        replica.usedNanos = services.loop().nanos();
+        load(replica);
+        return true;
+    }
+
+    private boolean isImportedInto(Replica replica) {
+        return importing || imported.containsKey(replica);
+    }
+
+    private boolean isWorthShedding(Replica replica) {
+        return importing && replica.state().items() == 0;
+    }
+
+    @Override
+    public void load(Replica replica) {
+        if (!isAwaited(replica) && !replica.isQuarantined()) {
+            if (replica.kind() == RangeKind.HOME) {
+                wanted.addFirst(replica);
+            } else {
+                wanted.addLast(replica);
+            }
+            services.loop().execute(this::startReads);
+        }
+    }
+
+    public void loadIfRoom(Replica replica) {
+        if (isLoadable(replica)) {
+            load(replica);
+        }
+    }
+
+    /** False if it is resident, or memory is too full for rows that nobody has asked for. */
+    private boolean isLoadable(Replica replica) {
+        return !replica.state().resident() && !replica.isQuarantined() && fitsAmply(replica);
+    }
+
+    private boolean fitsAmply(Replica replica) {
+        return allFit || used + loadBytes + estimate(replica) < rowBudget * FILL_TO;
+    }
+
+    /** What a range's rows will take. */
+    private static long estimate(Replica replica) {
+        return (long) (replica.bulk * usualBytes(replica.state()));
+    }
+
+    private static long usualBytes(RangeState state) {
+        return Math.max(1, state.bytes() + state.items() * BYTES_PER_ITEM);
+    }
+
+    @Override
+    public void cancel(Replica replica) {
+        reading.remove(replica);
+        wanted.remove(replica);
+        imported.remove(replica);
+        leftOnDisk.remove(replica);
+        staying.remove(replica);
+    }
+
+    public void tick(long nowNanos) {
+        rowBudget = Math.max(budget - disk.indexBytes(), (long) (budget * LEAST_ROWS_SHARE));
+        used = 0;
+        logBytes = 0;
+        homeBytes = 0;
+        long wholeBytes = 0;
+        long pendingBytes = 0;
+        for (Replica replica : table.all()) {
+            wholeBytes += replica.state().resident() ? replica.state().memoryBytes() : estimate(replica);
+            used += replica.state().memoryBytes();
+            homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
+            logBytes += replica.raft().logBytes();
+            pendingBytes += replica.state().pendingBytes();
+        }
+        // These shrink only once entries are applied or a snapshot is sent, so they must not take the room for that.
+        used += Math.min(logBytes + pendingBytes, rowBudget / 2);
+        allFit = wholeBytes + logBytes < rowBudget * ALL_FIT_IN;
+        makeRoom(0);
+        startReads();
+        if (!importing) {
+            imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
+        }
+        fill();
+        leftOnDisk.removeIf(replica -> replica.state().resident());
+        if (allFit && leftOnDisk.stream().anyMatch(this::isAwaited)) {
+            warmingNanos = nowNanos;
+        }
+    }
+
+    /** Of the ranges that fit, loads those that were used last. */
+    private void fill() {
+        int free = (allFit ? MAX_READS : 1) - reads - wanted.size();
+        if (free <= 0) {
+            return;
+        }
+        table.all().stream()
+                .filter(replica -> isLoadable(replica) && !isAwaited(replica) && !imported.containsKey(replica))
+                .sorted(Comparator.comparingLong(replica -> -replica.usedNanos))
+                .limit(free)
+                .forEach(this::load);
+    }
+
+    /** Evicts until so much more fits, and says whether it does. Whole ranges go last. */
+    private boolean makeRoom(long wantedBytes) {
+        long bytes = rowBudget - loadBytes - wantedBytes;
+        long now = services.loop().nanos();
+        staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
+        // The first round may only mark what has been used, and the second finds what has not been since.
+        for (int round = 0; round < 3 && used > bytes; round++) {
+            shed(bytes, shortage(round == 2));
+        }
+        if (used <= bytes) {
+            return true;
+        }
+        Shortage urgent = shortage(true);
+        List<Replica> coldestFirst = table.all().stream()
+                .filter(replica -> replica.state().memoryBytes() > 0
+                        && !staying.containsKey(replica)
+                        && replica.state().mayEvict(urgent))
+                .sorted(Comparator.comparingLong(replica -> replica.usedNanos))
+                .toList();
+        for (int i = 0; i < coldestFirst.size() && used > bytes; i++) {
+            used -= coldestFirst.get(i).state().memoryBytes();
+            evict(coldestFirst.get(i));
+            services.counters().count(RANGES_EVICTED);
+        }
+        return used <= bytes;
+    }
+
+    /** Moves the hand on until no more than so much is used, but at most once round. */
+    private void shed(long bytes, Shortage shortage) {
+        for (int left = table.all().size(); left > 0 && used > bytes; left--) {
+            Replica next = table.ceiling(hand);
+            Replica replica = next != null ? next : requireNonNull(table.ceiling(Key.FIRST));
+            RangeState state = replica.state();
+            long before = state.memoryBytes();
+            if (before > 0 && !staying.containsKey(replica)) {
+                boolean wasResident = state.resident();
+                services.counters().add(PAGES_EVICTED, state.shed(used - bytes, shortage));
+                services.counters().add(RANGES_EVICTED, wasResident && !state.resident() ? 1 : 0);
+                used += state.memoryBytes() - before;
+                homeBytes += replica.kind() == RangeKind.HOME ? state.memoryBytes() - before : 0;
+            }
+            hand = used > bytes ? replica.span().end() : replica.span().start();
+        }
+    }
+
+    private Shortage shortage(boolean urgent) {
+        return new Shortage(
+                persistence.durableNumber(),
+                urgent,
+                homeBytes > rowBudget / 2,
+                Math.min(LARGEST_PAGE_BYTES, rowBudget / LEAST_PAGES),
+                services.loop().nanos());
+    }
+
+    private void evict(Replica replica) {
+        replica.state().save(persistence.changes());
+        replica.storedIn = persistence.changes().number();
+        services.layout().write(replica.state()::evict);
+    }
+
+    private void startReads() {
+        while (reads < MAX_READS && !wanted.isEmpty()) {
+            Replica replica = wanted.getFirst();
+            if (replica.state().resident()
+                    || replica.status == Replica.Status.REMOVED
+                    || (services.loop().nanos() - replica.usedNanos > WANTED_NANOS && !fitsAmply(replica))) {
+                wanted.removeFirst();
+                continue;
+            }
+            long bytes = estimate(replica);
+            // What can never fit is let in alone, since some commands need all the rows.
+            if (!makeRoom(bytes) && (reads > 0 || !staying.isEmpty())) {
+                return;
+            }
+            loadBytes += bytes;
+            wanted.removeFirst();
+            RangeState.Loader loader = replica.state().loader();
+            reading.put(replica, loader);
+            reads++;
+            WholeRead read = new WholeRead(loader, bytes);
+            persistence.read(replica, read, _ -> finish(replica, read), () -> {
+                reading.remove(replica, loader);
+                finish(replica, read);
+                // Those who wait for it must try another replica.
+                listeners.forEach(Runnable::run);
+            });
+        }
+    }
+
+    private void finish(Replica replica, WholeRead read) {
+        reads--;
+        loadBytes -= read.reservedBytes;
+        RangeState.Loader loader = read.loader;
+        boolean current = reading.remove(replica, loader);
+        if (current && (read.isFull() || replica.bulk > 1)) {
+            RangeState state = replica.state();
+            replica.bulk = Math.max(1, (double) read.bytesFor(state.items()) / usualBytes(state));
+        }
+        if (current && read.isFull()) {
+            // Whoever needs the rows asks again, and then gets the room that they take.
+            allFit = false;
+            replica.wake();
+            listeners.forEach(Runnable::run);
+        } else if (current) {
+            used -= replica.state().memoryBytes();
+            services.layout().write(loader::install);
+            used += replica.state().memoryBytes();
+            staying.put(replica, services.loop().nanos());
+            services.loop().schedule(MIN_STAY_NANOS + 1, this::startReads);
+            if (replica.usedNanos != 0) {
+                replica.usedNanos = services.loop().nanos();
+            }
+            services.counters().count(RANGES_LOADED);
+            replica.wake();
+            listeners.forEach(Runnable::run);
+        }
+        startReads();
+        fill();
+    }
+
+    private final class PartialBudget implements PartialReads.Budget {
+        @Override
+        public boolean makeRoom(long bytes) {
+            return Residency.this.makeRoom(bytes);
+        }
+
+        @Override
+        public void add(long reservedBytes, long usedBytes) {
+            loadBytes += reservedBytes;
+            used += usedBytes;
+        }
+    }
+
+    private final class ReplicaReads implements RangeState.Reads {
+        private final Replica replica;
+        private final PartialReads queue;
+
+        ReplicaReads(Replica replica, PartialReads queue) {
+            this.replica = replica;
+            this.queue = queue;
+        }
+
+        @Override
+        public void loadWhole() {
+            if (!replica.use(nanos()) && !isLoading(replica) && !replica.isQuarantined()) {
+                wanted.addFirst(replica);
+            }
+        }
+
+        @Override
+        public void read(List<Span> spans, long bytes, long checkpoint, RangeState.Loader loader, Runnable ended) {
+            PartialReads.Request request =
+                    new PartialReads.Request(replica, replica.state(), spans, bytes, loader, ended);
+            persistence.whenDurable(Math.max(checkpoint, replica.storedIn), () -> queue.add(request));
+        }
+
+        @Override
+        public Span blocksAround(Span keys) {
+            return disk.blocksAround(keys);
+        }
+
+        @Override
+        public long bytesIn(Span keys) {
+            return disk.bytesIn(keys);
+        }
+
+        @Override
+        public void wake() {
+            replica.wake();
+        }
+
+        @Override
+        public boolean isImporting() {
+            return isImportedInto(replica);
+        }
+
+        @Override
+        public long nanos() {
+            return services.loop().nanos();
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.meander.server.range.schedule;
+
+import dev.meander.protocol.Loop;
+import dev.meander.server.base.Median;
+import dev.meander.server.base.VersionClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Says when a server's leaders propose their writes. This is the only place where a write waits for others to join it:
+ * messages leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
+ *
+ * <p>While writes overlap, leaders propose only at multiples of a period on the version clock, which all servers share.
+ * A range then logs one entry a period, and a server's entries, its peers' and their replies travel in a few large
+ * batches with no further waiting. A lone writer never waits.
+ *
+ * <p>Where entries take many periods to complete, a longer period adds little to the wait, and saves the work that is
+ * done for each entry, however small. It grows by doubling, so servers that differ on it still meet.
+ */
+public final class ProposalBatcher {
+    private static final double FADE_NANOS = 32e6;
+    /** One overlap every 4 ms. With fewer, waiting would gather nothing. */
+    private static final double CROWDED_OVERLAPS = 8;
+
+    /** A period is at most this part of the time that an entry takes. */
+    private static final int PERIODS_PER_ENTRY = 3;
+
+    private static final int MAX_STRETCH = 4;
+
+    private final Median completion = new Median();
+    private final Loop loop;
+    private final VersionClock clock;
+    private final Executor round;
+    private final long periodMicros;
+    private List<Runnable> waiting = new ArrayList<>();
+    private int openProposals;
+    /** The tasks that found others waiting or proposals open, in about the last {@link #FADE_NANOS}. */
+    private double overlaps;
+
+    private long addedNanos;
+
+    public ProposalBatcher(Loop loop, VersionClock clock, long periodMicros, Executor round) {
+        this.loop = loop;
+        this.clock = clock;
+        this.round = round;
+        this.periodMicros = periodMicros;
+    }
+
+    /** Runs a task that proposes, in the next round or at the start of the next period. */
+    public void add(Runnable task) {
+        long now = loop.nanos();
+        overlaps /= 1 + (now - addedNanos) / FADE_NANOS;
+        overlaps += openProposals > 0 || !waiting.isEmpty() ? 1 : 0;
+        addedNanos = now;
+        waiting.add(task);
+        if (waiting.size() > 1) {
+            return;
+        }
+        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
+            long stretch = completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
+            long period = periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
+            long waitMicros = period - Math.floorMod(clock.now(), period);
+            loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
+        } else {
+            round.execute(this::runWaiting);
+        }
+    }
+
+    public void proposed() {
+        openProposals++;
+    }
+
+    public void completed(long tookNanos) {
+        openProposals--;
+        completion.add(tookNanos);
+    }
+
+    public void lost(int proposals) {
+        openProposals -= proposals;
+    }
+
+    private void runWaiting() {
+        List<Runnable> due = waiting;
+        waiting = new ArrayList<>();
+        due.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,321 @@
+package dev.meander.server.transport;
+
+import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
+
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.base.Median;
+import dev.meander.server.base.Services;
+import dev.meander.server.base.TickIntervals;
+import dev.meander.server.base.Urgency;
+import dev.meander.server.base.WitnessTokens;
+import dev.meander.server.lease.Quiescence;
+import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers what all ranges have to say to each other server into one message, and sends it when it is due. */
+public final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+    /** The two clocks differ in rate, so an echo that was held for longer would blur the round trip. */
+    private static final long MAX_HELD_NANOS = 50_000_000;
+
+    private static final long RECONNECT_NANOS = 3_000_000_000L;
+
+    /** What it needs of its own server. */
+    public interface Host {
+        /** Has {@link #flush} called soon. */
+        void flushSoon();
+
+        boolean hasRoom();
+
+        /** Whether the log has stopped syncing. */
+        boolean isDiskStuck();
+
+        /** Whether it has done so for longer than a write waits. */
+        boolean logHangs();
+
+        /** Whether the node is a fellow voter, or may be. */
+        boolean sharesRangeWith(long node);
+
+        /** Adds what else the server says of itself to a batch that is leaving. */
+        void sign(PeerBatch.Builder batch);
+    }
+
+    private final Host host;
+    private final Services services;
+    private final TickIntervals intervals;
+    private final Map<Long, Peer> peers = new HashMap<>();
+    private final List<Peer> waiting = new ArrayList<>();
+    private final Median roundTrip = new Median();
+    private final Starvation starvation;
+    private boolean stopping;
+
+    /** When a peer was last found dead, or some server began to straggle. */
+    private long failedNanos = Peer.NEVER;
+
+    private boolean catchingUp;
+
+    private long ticks;
+
+    public Peers(Services services, TickIntervals intervals, Host host) {
+        this.services = services;
+        this.intervals = intervals;
+        this.host = host;
+        this.starvation = new Starvation(services.loop(), intervals.tickNanos());
+    }
+
+    /** The server's ticks so far. Silence is counted in these. */
+    public long ticks() {
+        return ticks;
+    }
+
+    public void countTick() {
+        ticks++;
+    }
+
+    public Quiescence.Peer view(long node) {
+        return get(node);
+    }
+
+    /** For people. */
+    public String lastHeard(long node) {
+        long heardNanos = get(node).heardNanos;
+        return heardNanos == Peer.NEVER ? "never" : (services.loop().nanos() - heardNanos) / 1_000_000 + " ms ago";
+    }
+
+    /** {@code echoNanos} is the moment that the batch echoes, or 0 if it echoes an earlier start of this server. */
+    public void heard(PeerBatch batch, long echoNanos, long nowNanos) {
+        if (echoNanos != 0 && batch.getHeldNanos() < MAX_HELD_NANOS) {
+            roundTrip.add(nowNanos - echoNanos - batch.getHeldNanos());
+        }
+        Peer peer = get(batch.getFrom());
+        failedNanos = batch.getStraggling() && !peer.straggling ? nowNanos : failedNanos;
+        // A server that shares no range with this one backs none of its leases.
+        if (peer.metBoot != batch.getBoot() && (batch.getRaftCount() > 0 || host.sharesRangeWith(peer.node))) {
+            changeToken(peer.metBoot == 0 ? Urgency.TICK : Urgency.ROUND);
+            peer.metBoot = batch.getBoot();
+        }
+        services.tokens().hear(peer.node, WitnessTokens.token(batch.getBoot(), batch.getStartsMet()), nowNanos);
+        peer.heard(batch, echoNanos, nowNanos, ticks);
+    }
+
+    /** Until a peer knows the new one, this server can confirm none of its leases. */
+    private void changeToken(Urgency urgency) {
+        services.tokens().meetStart();
+        for (Peer peer : peers.values()) {
+            if (peer.metBoot != 0 && ticks - peer.heardTick < 2L * intervals.election()) {
+                batch(peer, urgency);
+            }
+        }
+    }
+
+    /** The node may be this one. */
+    private Peer get(long node) {
+        Peer peer = peers.get(node);
+        if (peer == null) {
+            peer = new Peer(node, intervals, services.loop().random());
+            peers.put(node, peer);
+        }
+        return peer;
+    }
+
+    /** The batch that will go to this node with the next round. */
+    public PeerBatch.Builder to(long node) {
+        return to(node, Urgency.ROUND);
+    }
+
+    public PeerBatch.Builder to(long node, Urgency urgency) {
+        return batch(get(node), urgency);
+    }
+
+    private PeerBatch.Builder batch(Peer peer, Urgency urgency) {
+        if (peer.batch == null) {
+            peer.batch = PeerBatch.newBuilder();
+        }
+        peer.dueOnTick |= urgency == Urgency.TICK;
+        if (urgency == Urgency.ROUND && !peer.waiting) {
+            peer.waiting = true;
+            waiting.add(peer);
+            host.flushSoon();
+        }
+        return peer.batch;
+    }
+
+    public void send(RaftMessage message, Urgency urgency) {
+        Peer peer = get(Ids.nodeOf(message.getTo()));
+        batch(peer, urgency).addRaft(message);
+        peer.share(ticks);
+        peer.batchBytes += message.getSerializedSize();
+        if (peer.batchBytes > MAX_BATCH_BYTES) {
+            transmit(peer);
+        }
+    }
+
+    /** From this loop to a usual peer's and back. */
+    public long roundTripNanos() {
+        return roundTrip.nanos();
+    }
+
+    public boolean isFull(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.full;
+    }
+
+    /** The node may be this one. It still answers heartbeats, but can save no entry. */
+    public boolean logHangs(long node) {
+        Peer peer = peers.get(node);
+        return node == services.node() ? host.logHangs() : peer != null && peer.logHangs;
+    }
+
+    public boolean isOverdue(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.isOverdue(ticks);
+    }
+
+    public boolean isStopping(long node) {
+        Peer peer = peers.get(node);
+        return node == services.node() ? stopping : peer != null && peer.stopping;
+    }
+
+    /** Whether that peer says that its machine is keeping it from running. */
+    public boolean isStraggling(long node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.straggling;
+    }
+
+    /** Whether a server has failed so lately that the writes which it held up may still be in the queues. */
+    public boolean isCatchingUp() {
+        return catchingUp;
+    }
+
+    public void beginStopping() {
+        stopping = true;
+    }
+
+    /** Whether this server should give up the ranges that it leads. */
+    public boolean shouldHandOver() {
+        return stopping || !host.hasRoom() || host.isDiskStuck() || starvation.isStraggling();
+    }
+
+    /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
+    public boolean canLead(long node) {
+        Peer peer = peers.get(node);
+        long tick = ticks;
+        return node == services.node()
+                || (peer != null
+                        && !peer.full
+                        && !peer.stopping
+                        && !peer.straggling
+                        && !(peer.diskSlow && host.isDiskStuck())
+                        && tick - peer.heardTick < intervals.election() + peer.lateTicks(tick));
+    }
+
+    /** False if there was nothing to deliver. */
+    public boolean deliverToSelf(Consumer<PeerBatch> inbox) {
+        Peer self = peers.get(services.node());
+        PeerBatch.Builder batch = self == null ? null : self.batch;
+        if (self == null || batch == null) {
+            return false;
+        }
+        self.batch = null;
+        inbox.accept(batch.setFrom(self.node).build());
+        return true;
+    }
+
+    public void flush() {
+        for (Peer peer : waiting) {
+            peer.waiting = false;
+            transmit(peer);
+        }
+        waiting.clear();
+    }
+
+    /** Sends what is due, and a sign of life where nothing else has gone. Returns whether idle replicas may rest. */
+    public boolean tick(long nowNanos) {
+        long tick = ticks;
+        long tickNanos = intervals.tickNanos();
+        watchStarvation(nowNanos);
+        boolean calm = !shouldHandOver();
+        for (Peer peer : peers.values()) {
+            if (peer.dueOnTick || peer.isBeatDue(nowNanos, tick)) {
+                batch(peer, Urgency.ROUND);
+            }
+            calm &= peer.takeCalm(tick);
+            failedNanos = peer.silentTicks(tick) == intervals.election() ? nowNanos : failedNanos;
+            if (peer.silentTicks(tick) * tickNanos > 2 * RECONNECT_NANOS
+                    && nowNanos - peer.reconnectedNanos > RECONNECT_NANOS) {
+                reconnect(peer, nowNanos);
+            }
+        }
+        catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos();
+        return calm;
+    }
+
+    private void watchStarvation(long nowNanos) {
+        boolean was = starvation.isStraggling();
+        starvation.tick(
+                nowNanos,
+                peers.values().stream()
+                        .filter(peer -> peer.node != services.node() && canLead(peer.node))
+                        .mapToLong(peer -> peer.delayNanos));
+        if (starvation.isStraggling() && !was) {
+            failedNanos = nowNanos;
+            LOG.warn("this server is being kept from running: it gives up its leads and leases until that ends");
+        } else if (was && !starvation.isStraggling()) {
+            LOG.info("this server runs no worse than its peers again");
+        }
+    }
+
+    /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
+    private void reconnect(Peer peer, long nowNanos) {
+        peer.reconnectedNanos = nowNanos;
+        String address = services.addressOf(peer.node);
+        Server server = services.map().server(peer.node);
+        // The address of a replaced disk is most often that of its successor, whose link is sound.
+        if (address != null && server != null && server.getState() != Server.State.REPLACED) {
+            services.calls().disconnect(address);
+        }
+    }
+
+    private void transmit(Peer peer) {
+        PeerBatch.Builder batch = peer.batch;
+        peer.batch = null;
+        peer.batchBytes = 0;
+        peer.dueOnTick = false;
+        String address = services.addressOf(peer.node);
+        if (batch != null && address != null) {
+            batch.setFrom(services.node())
+                    .setTo(peer.node)
+                    .setDiskFull(!host.hasRoom())
+                    .setLogHangs(host.logHangs())
+                    .setStopping(stopping)
+                    .setStartsMet(services.tokens().startsMet())
+                    .setDelayMicros((int) (starvation.delayNanos() / 1000))
+                    .setStraggling(starvation.isStraggling());
+            peer.sign(batch, services.loop().nanos());
+            host.sign(batch);
+            services.counters().count(PEER_BATCHES);
+            services.calls()
+                    .send(
+                            address,
+                            Message.newBuilder()
+                                    .setClock(services.clock().now())
+                                    // Without it, a server of 0.4.0 would slow the reads of clients beside it.
+                                    .setMachine(
+                                            services.version().current() < Protocol.SINCE_0_5
+                                                    ? services.loop().machine()
+                                                    : 0)
+                                    .setPeer(batch));
+        }
+    }
+}

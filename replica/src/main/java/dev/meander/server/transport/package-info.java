@@ -1,0 +1,26 @@
+/**
+ * The batches between two servers, and what each learns from them of the other: whether it is alive, has room and means
+ * to stay. It knows nothing of replicas.
+ *
+ * <h2>Failures</h2>
+ *
+ * <ol>
+ *   <li><b>A leader's server falls silent.</b> Servers that share a range send each other a batch at least every 0.3 s.
+ *       A follower seeks election after 0.9 to 1.1 s without one. It waits up to 1 s longer if that server has been
+ *       late in the last 10 s ({@code Peer}). Another follower grants its vote after only 0.7 s of silence, since it
+ *       may have heard the leader up to 0.3 s later.
+ *   <li><b>The follower's own loop stalls.</b> Silence is counted in ticks, and a stall counts as one tick. So the
+ *       follower does not blame its leader.
+ *   <li><b>A reader dies, be it leader or follower.</b> With the default settings, writes wait about 1.45 s, since its
+ *       leases must run out. It stays on the list of readers for 2.1 s, in case it is only late.
+ *   <li><b>A server gets too little processor time.</b> It is a <em>straggler</em> if its loop has work and no
+ *       processor for five times as long as its peers' loops do ({@code Starvation}). It hands over the ranges that it
+ *       leads, and gets no leases.
+ *   <li><b>One link is broken, and both servers run.</b> The caller pings the other server through third ones. If one
+ *       of those gets an answer, it passes the calls on until the direct link works again ({@code Detour},
+ *       {@code Relay}). Homes do so on their way to the ground, and servers for their reports to the control range
+ *       ({@code ControlLink}). Clients do so for writes ({@code LeaderSearch}), and for reads when no reader of a range
+ *       is in reach.
+ * </ol>
+ */
+package dev.meander.server.transport;

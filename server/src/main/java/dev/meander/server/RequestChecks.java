@@ -1,0 +1,131 @@
+package dev.meander.server;
+
+import dev.meander.protocol.Link;
+import dev.meander.protocol.OldFields;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.CallMonitor;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
+final class RequestChecks {
+    private final Services services;
+    private final CallMonitor monitor;
+    private final int clockId;
+    private final LargeReads largeReads;
+    private volatile long cluster;
+    private volatile boolean closed;
+    private volatile @Nullable String whyNoReads;
+
+    RequestChecks(Services services, CallMonitor monitor) {
+        this.monitor = monitor;
+        this.services = services;
+        this.largeReads = new LargeReads(services.settings().heap().readsInProgress());
+        this.clockId = services.loop().random().nextInt() | 1;
+    }
+
+    /** Null if the request goes no further, in which case it has had any reply that it gets. */
+    @Nullable
+    Caller admit(Link link, Message request) {
+        if (closed) {
+            return null;
+        }
+        long own = cluster;
+        long arrivedNanos = services.loop().nanos();
+        long readBytes = LargeReads.bytesOf(request);
+        boolean fits = largeReads.enter(readBytes);
+        Caller caller = new Caller(
+                link,
+                request.getCall(),
+                own,
+                services.version().current(),
+                services.clock(),
+                services.calls().causalClock(),
+                arrivedNanos,
+                link.version() < Protocol.SINCE_0_5 && request.getMachine() != 0 ? clockId : 0,
+                reply -> {
+                    largeReads.leave(readBytes);
+                    monitor.answered(link, request, reply, arrivedNanos);
+                });
+        Message.Builder refusal = refusal(link, request, own);
+        if (refusal == null && !fits) {
+            services.counters().count(Counters.Event.QUERIES_OVERLOADED);
+            refusal = Wire.failed(
+                    Failure.Code.OVERLOADED, "the server has too many queries: large ones fill its memory for them");
+        }
+        if (refusal != null) {
+            caller.accept(refusal);
+        }
+        return refusal == null ? caller : null;
+    }
+
+    private Message.@Nullable Builder refusal(Link link, Message request, long own) {
+        if (link.access().compareTo(accessFor(request)) < 0) {
+            return Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that");
+        }
+        if (request.getCluster() != own && request.getCluster() != 0 && own != 0) {
+            return Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster");
+        }
+        if (own == 0 && !request.hasControl() && !request.hasRecovery()) {
+            return Wire.failed(Failure.Code.MISROUTED, "this server has yet to join its cluster");
+        }
+        if (PeerAddressCheck.isFromOne(services, link, request)) {
+            return Wire.failed(Failure.Code.UNAVAILABLE, "this server knows the sender at another address");
+        }
+        if (request.hasRecovery() && link.version() < services.version().current()) {
+            return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
+        }
+        if (link.version() < Protocol.SINCE_0_5
+                && services.version().current() >= Protocol.SINCE_0_5
+                && OldFields.mayBeRounded(request.getQuery().getWhere())) {
+            return Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT);
+        }
+        if (request.getLatestClock() != 0 && services.clock().now() > request.getLatestClock()) {
+            Failure late = Wire.failure(Failure.Code.NOT_SENT, "the request took too long to reach the server");
+            return Message.newBuilder().setFailure(late.toBuilder().setCause(Wire.LATE));
+        }
+        String reason = request.hasQuery() || request.hasFetch() || request.hasScan() ? whyNoReads : null;
+        if (reason != null) {
+            return Wire.failed(Failure.Code.MISROUTED, reason);
+        }
+        String excess = RequestLimits.excess(request);
+        return excess == null ? null : Wire.failed(Failure.Code.TOO_LARGE, excess);
+    }
+
+    private static Link.Access accessFor(Message message) {
+        return switch (message.getBodyCase()) {
+            case WRITE, DROP, BEGIN_RESTORE -> Link.Access.WRITE;
+            case RECOVERY -> Link.Access.ADMIN;
+            case STEP, UPTIME, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
+            default -> Link.Access.READ;
+        };
+    }
+
+    void setCluster(long cluster) {
+        if (this.cluster != cluster) {
+            this.cluster = cluster;
+        }
+    }
+
+    /** Null if reads are welcome. Otherwise they would find no lease, and this says why. */
+    void setWhyNoReads(@Nullable String reason) {
+        whyNoReads = reason;
+    }
+
+    /** From now on requests get no reply. False if it was closed already. */
+    boolean close() {
+        boolean wasOpen = !closed;
+        closed = true;
+        return wasOpen;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+}

@@ -1,2 +1,0 @@
-/** Closes a cluster for the restore of a backup. See {@link dev.meander.server.range.RestoreFence}. */
-package dev.meander.server.restore;

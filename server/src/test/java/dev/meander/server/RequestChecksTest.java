@@ -1,0 +1,126 @@
+package dev.meander.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
+import dev.meander.protocol.Versions;
+import dev.meander.server.base.CallMonitor;
+import dev.meander.server.base.ClusterVersion;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.server.base.VersionClock;
+import dev.meander.server.config.Settings;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.FetchRequest;
+import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.WireItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** How a server treats callers of the last release. */
+class RequestChecksTest implements Loop, Network {
+    private final RequestChecks requestChecks = new RequestChecks(
+            new Services(
+                    1,
+                    this,
+                    new Calls(this, this),
+                    new ClusterMap(1),
+                    new Settings(Map.of()),
+                    new VersionClock(this),
+                    new Counters(),
+                    new ClusterVersion(new Versions(2, 3), true, 3)),
+            CallMonitor.NONE);
+
+    @Test
+    void aCoordinatorThatLacksTheClusterVersionIsRefused() {
+        RecoveryRequest.Builder survey = RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder());
+        assertThat(admits(2, survey)).isFalse();
+        assertThat(admits(3, survey)).isTrue();
+    }
+
+    @Test
+    void anOldClientIsToldToUpgradeInPlaceOfGettingALong() {
+        ByteString attributes = ByteString.copyFrom(Attributes.of(Map.of("user", Long.MAX_VALUE), false));
+        FetchReply.Builder found = FetchReply.newBuilder()
+                .addResults(Fetched.newBuilder().setItem(WireItem.newBuilder().setAttributes(attributes)));
+        for (int version : new int[] {2, 3}) {
+            AdminLink link = new AdminLink(version, new ArrayList<>());
+            requestChecks.setCluster(1);
+            Message fetch = Message.newBuilder()
+                    .setFetch(FetchRequest.getDefaultInstance())
+                    .build();
+
+            requestChecks.admit(link, fetch).accept(Message.newBuilder().setFetchReply(found));
+
+            assertThat(link.sent).extracting(Message::hasFetchReply).containsExactly(version == 3);
+        }
+    }
+
+    private boolean admits(int version, RecoveryRequest.Builder request) {
+        return requestChecks.admit(
+                        new AdminLink(version, new ArrayList<>()),
+                        Message.newBuilder().setRecovery(request).build())
+                != null;
+    }
+
+    @Override
+    public Link connect(String address, Link.Handler handler) {
+        throw new AssertionError("it calls nobody");
+    }
+
+    @Override
+    public void listen(String address, Link.Handler handler) {}
+
+    @Override
+    public long nanos() {
+        return 0;
+    }
+
+    @Override
+    public long wallMicros() {
+        return 0;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return new SplittableRandom(1);
+    }
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    private record AdminLink(int version, List<Message> sent) implements Link {
+        @Override
+        public void send(Message message) {
+            sent.add(message);
+        }
+
+        @Override
+        public boolean writable() {
+            return true;
+        }
+
+        @Override
+        public Access access() {
+            return Access.ADMIN;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
