@@ -33,3 +33,16 @@ Naming one test has a flaw. Any change to the servers shifts every simulated run
 rerun. So the rest of the class is tried next, which is exactly the old check, and the output says which test to list.
 
 ## Results
+
+On a clean clone and 32 idle cores, with 3,433 tests, 2,000 seeds and 220 mutations, at 323a9e90:
+
+| Stage | Time |
+|---|---|
+| Tests | 348 s |
+| Lint, beside them | 266 s |
+| Mutations, after lint | 301 s, of which 200 were one mutation whose test had been renamed |
+| All, with the build | About 10 minutes, from 59 |
+
+With eight other builds on the machine it took 15 to 16 minutes. `nice` did nothing there, since the kernel shares the processor between sessions first.
+
+Lint is now the slowest part of the quick check. It is one chain of modules, in a JVM that has only the quick compiler. Giving it the optimizing one is the next thing to try.

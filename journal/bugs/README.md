@@ -21,6 +21,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
+- [A get missed a saved item after a lone server's disk had hung](a-get-missed-an-item-after-a-hung-disk.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)

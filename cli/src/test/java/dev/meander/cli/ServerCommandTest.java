@@ -170,7 +170,11 @@ class ServerCommandTest {
         assertThat(server.waitFor()).isZero();
         server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
         meander("status", "--wait=90", "--join=" + address).ok();
-        assertThat(meander("get", "x", "--raw", "--join=" + address).ok().out()).isEqualTo("kept");
+        Run first = meander("get", "x", "--raw", "--join=" + address);
+        Run second = meander("get", "x", "--raw", "--join=" + address);
+        assertThat(List.of(first, second))
+                .as(Files.readString(dir.resolve("a.log")))
+                .containsOnly(new Run(Exit.OK, "kept", ""));
     }
 
     private Process server(String name, String... options) throws IOException {
