@@ -20,7 +20,7 @@ final class Block extends Columns {
     /** In the units of {@link Sieve#work}: testing every row against a filter. */
     static final int FILTER_WORK = 4;
 
-    private static final int OBJECT_BYTES = 48;
+    private static final int OBJECT_BYTES = 56;
 
     /** The rows that are on exactly the position of the row before. */
     long repeats;
@@ -66,12 +66,6 @@ final class Block extends Columns {
     int compareId(int row, Block other, int otherRow) {
         byte[] id = other.id(otherRow);
         return compareId(row, id, 0, id.length);
-    }
-
-    byte[] id(int row) {
-        byte[] id = new byte[idBytes(row)];
-        copyId(row, id, 0);
-        return id;
     }
 
     /** What the attributes of these rows add to their pack. */

@@ -15,8 +15,9 @@ import java.util.Arrays;
  *
  * <pre>values | spare room | cells | offsets | packing | headers | tails</pre>
  *
- * The last three are those of {@link Packs}, so a whole block without values is one copy for a reply. An <em>offset</em>
- * is where a row's tail and value end in their columns, joined so that one addition moves both.
+ * The last three are those of {@link Packs}, so a reply is made by copying them. An <em>offset</em>
+ * is where a row's tail and value end in their columns, joined so that one addition moves both. If every id ends with a
+ * UUID, the tails hold those packed ({@link Uuids}), and differ from a reply's.
  *
  * <p>A block extends this in place of holding one, which would cost every search another cache miss.
  */
@@ -43,6 +44,9 @@ abstract sealed class Columns extends Node permits Block {
     // As in the packing, so that any column can be found without waiting for it.
     private short prefixBytes;
     private byte headerBytes;
+
+    /** What each tail saves by packing its UUID, or 0 if none is packed. */
+    private byte savedBytes;
 
     static int tailBytes(int offset) {
         return offset & MAX_ID_BYTES;
@@ -106,7 +110,11 @@ abstract sealed class Columns extends Node permits Block {
         int rest = withValues ? (prefixBytes + Packs.LENGTH_BYTES) * count + valueBytes(lengths) : prefixBytes;
         return count == 0
                 ? 0
-                : Packs.SIZES_BYTES + Packs.PACKING_BYTES + headerBytes * count + tailBytes(lengths) + rest;
+                : Packs.SIZES_BYTES
+                        + Packs.PACKING_BYTES
+                        + (headerBytes + savedBytes) * count
+                        + tailBytes(lengths)
+                        + rest;
     }
 
     @Override
@@ -136,11 +144,11 @@ abstract sealed class Columns extends Node permits Block {
     }
 
     int idBytes(int row) {
-        return prefixBytes + tailBytes(offset(row + 1) - offset(row));
+        return prefixBytes + savedBytes + tailBytes(offset(row + 1) - offset(row));
     }
 
     int allIdBytes() {
-        return prefixBytes * size + tailBytes(end);
+        return (prefixBytes + savedBytes) * size + tailBytes(end);
     }
 
     @Override
@@ -171,13 +179,56 @@ abstract sealed class Columns extends Node permits Block {
 
     /** Returns where the copy ends. */
     int copyId(int row, byte[] into, int at) {
-        int tail = idBytes(row) - prefixBytes;
         System.arraycopy(data, packingAt() + Packs.PACKING_BYTES, into, at, prefixBytes);
-        System.arraycopy(data, tailAt(row), into, at + prefixBytes, tail);
-        return at + prefixBytes + tail;
+        return copyTails(row, row + 1, into, at + prefixBytes);
+    }
+
+    /** Copies the whole ids of these rows. Returns where they end, and may write {@link Packs#SPILL_BYTES} past that. */
+    int copyIds(int from, int to, byte[] into, int at) {
+        return savedBytes == 0
+                ? Packs.copyIds(data, packingAt(), headerAt(from), tailAt(from), to - from, into, at)
+                : unpackIds(from, to, prefixBytes, into, at);
+    }
+
+    /** Copies the tails of these rows as a reply has them, and returns where they end. */
+    int copyTails(int from, int to, byte[] into, int at) {
+        if (savedBytes != 0) {
+            return unpackIds(from, to, 0, into, at);
+        }
+        int bytes = tailBytes(offset(to) - offset(from));
+        System.arraycopy(data, tailAt(from), into, at, bytes);
+        return at + bytes;
+    }
+
+    /** Writes each row's tail, after so much of the prefix. */
+    private int unpackIds(int from, int to, int prefix, byte[] into, int start) {
+        byte[] bytes = data;
+        int tail = tailAt(from);
+        boolean onlyUuids = prefix == 0 && tailBytes(end) == Uuids.PACKED_BYTES * size;
+        int at = start;
+        for (int row = from; row < to; row++, tail += Uuids.PACKED_BYTES, at += Uuids.TEXT_BYTES) {
+            if (!onlyUuids) {
+                int plain = tailAt(row + 1) - tail - Uuids.PACKED_BYTES;
+                System.arraycopy(bytes, packingAt() + Packs.PACKING_BYTES, into, at, prefix);
+                System.arraycopy(bytes, tail, into, at + prefix, plain);
+                tail += plain;
+                at += prefix + plain;
+            }
+            Uuids.unpack(bytes, tail, into, at);
+        }
+        return at;
+    }
+
+    byte[] id(int row) {
+        byte[] id = new byte[idBytes(row)];
+        copyId(row, id, 0);
+        return id;
     }
 
     int compareId(int row, byte[] id, int from, int to) {
+        if (savedBytes != 0) {
+            return Arrays.compareUnsigned(id(row), 0, idBytes(row), id, from, to);
+        }
         int seam = Math.min(to, from + prefixBytes);
         int order = Arrays.compareUnsigned(data, headerAt(0) - prefixBytes, headerAt(0), id, from, seam);
         return order != 0 ? order : Arrays.compareUnsigned(data, tailAt(row), tailAt(row + 1), id, seam, to);
@@ -228,7 +279,7 @@ abstract sealed class Columns extends Node permits Block {
         end = offset(count);
         size = (byte) count;
         if (count > 0) {
-            pack(kept, kept.packer(), valueBytes(end));
+            pack(kept, kept.packer(), kept.allHaveUuids(), valueBytes(end));
         }
     }
 
@@ -240,12 +291,12 @@ abstract sealed class Columns extends Node permits Block {
         Unpacked all = new Unpacked(size + other.size - from, allIdBytes() + other.allIdBytes())
                 .add(this, 0, size)
                 .add(other, from, other.size);
-        pack(all, all.packer(), values + added);
+        pack(all, all.packer(), all.allHaveUuids(), values + added);
         System.arraycopy(other.data, valuesFrom, data, values, added);
     }
 
     private int lengthsOf(byte[] row) {
-        return (Rows.valueBytes(row, 0) << TAIL_BITS) + Rows.idBytes(row, 0) - prefixBytes;
+        return (Rows.valueBytes(row, 0) << TAIL_BITS) + Rows.idBytes(row, 0) - prefixBytes - savedBytes;
     }
 
     private int used() {
@@ -253,30 +304,44 @@ abstract sealed class Columns extends Node permits Block {
     }
 
     private void fill(int at, byte[] row) {
-        int tailFrom = Rows.HEADER_BYTES + prefixBytes;
         int valueFrom = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
         Packs.putHeader(data, packingAt(), headerAt(at), row, 0);
-        System.arraycopy(row, tailFrom, data, tailAt(at), valueFrom - tailFrom);
+        putTail(tailAt(at), row, 0);
         System.arraycopy(row, valueFrom, data, valueBytes(offset(at)), Rows.valueBytes(row, 0));
+    }
+
+    /** Writes the tail of the stored row at {@code at}, and returns its length. */
+    private int putTail(int tailAt, byte[] rows, int at) {
+        int from = at + Rows.HEADER_BYTES + prefixBytes;
+        int bytes = Rows.idBytes(rows, at) - prefixBytes - savedBytes;
+        int plain = savedBytes == 0 ? bytes : bytes - Uuids.PACKED_BYTES;
+        System.arraycopy(rows, from, data, tailAt, plain);
+        if (savedBytes != 0) {
+            Uuids.pack(rows, from + plain, data, tailAt + plain);
+        }
+        return bytes;
     }
 
     /** Changes the packing if it cannot express the row. */
     private void suit(byte[] row) {
-        if (size > 0 && Packs.suits(data, packingAt(), row)) {
+        if (size > 0 && Packs.suits(data, packingAt(), row) && (savedBytes == 0 || Unpacked.hasUuid(row, 0))) {
             return;
         }
         Unpacked own = new Unpacked(size, allIdBytes()).add(this, 0, size);
         Packer packer = size == 0 ? new Packer(row, 0) : own.packer();
         packer.include(row, 0);
-        pack(own, packer, valueBytes(end));
+        pack(own, packer, Unpacked.hasUuid(row, 0) && own.allHaveUuids(), valueBytes(end));
     }
 
     /** Writes every column anew but the values, for which it leaves this much room. */
-    private void pack(Unpacked rows, Packer packer, int valueBytes) {
+    private void pack(Unpacked rows, Packer packer, boolean uuids, int valueBytes) {
+        packer.endPrefixBefore(uuids ? Uuids.TEXT_BYTES : 0);
+        savedBytes = (byte) (uuids ? Uuids.SAVED_BYTES : 0);
         size = (byte) rows.size;
         prefixBytes = (short) (packer.packingBytes() - Packs.PACKING_BYTES);
         headerBytes = (byte) packer.headerBytes();
-        int headBytes = packer.packingBytes() + (FIXED_BYTES + headerBytes - prefixBytes) * size + rows.idBytes();
+        int headBytes =
+                packer.packingBytes() + (FIXED_BYTES + headerBytes - prefixBytes - savedBytes) * size + rows.idBytes();
         int needed = headBytes + valueBytes;
         if (needed > data.length || SpareArrays.isTooLarge(data, needed)) {
             moveTo(SpareArrays.take(needed), 0);
@@ -285,9 +350,8 @@ abstract sealed class Columns extends Node permits Block {
         packer.write(data, packingAt());
         end = 0;
         for (int row = 0, at = 0; row < size; row++, at = rows.after(at)) {
-            int tail = Rows.idBytes(rows.rows, at) - prefixBytes;
             Packs.putHeader(data, packingAt(), headerAt(row), rows.rows, at);
-            System.arraycopy(rows.rows, rows.after(at) - tail, data, headerAt(size) + tailBytes(end), tail);
+            int tail = putTail(headerAt(size) + tailBytes(end), rows.rows, at);
             end += (Rows.valueBytes(rows.rows, at) << TAIL_BITS) + tail;
             LONG.set(data, cellsAt + Long.BYTES * row, rows.cells[row]);
             INT.set(data, offsetAt(row), end);

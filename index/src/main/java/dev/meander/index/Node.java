@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Node permits Columns, Branch {
     static final int ARRAY_HEADER_BYTES = 16;
 
-    /** A byte, which keeps a block's object at 48. */
     byte size;
 
     /** Of the rows in and under this node; see {@link Summaries}. Its parent keeps it, so a root's may be wrong. */

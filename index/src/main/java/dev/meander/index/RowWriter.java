@@ -79,14 +79,10 @@ final class RowWriter {
         int headersTo = packing + block.headerAt(0) - block.packingAt();
         int tailsStart = headersTo + block.headerBytes() * count;
         int tailsTo = tailsStart;
-        if (count == block.size) {
-            tailsTo = copy(block, block.packingAt(), block.tailAt(count), packing);
-        } else {
-            copy(block, block.packingAt(), block.headerAt(0), packing);
-            for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-                headersTo = copy(block, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
-                tailsTo = copy(block, block.tailAt(runStart(rest)), block.tailAt(runEnd(rest)), tailsTo);
-            }
+        copy(block, block.packingAt(), block.headerAt(0), packing);
+        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
+            headersTo = copy(block, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
+            tailsTo = block.copyTails(runStart(rest), runEnd(rest), buffer, tailsTo);
         }
         Packs.putSizes(buffer, pack, count, tailsTo - tailsStart, 0);
         return tailsTo;
@@ -95,20 +91,19 @@ final class RowWriter {
     /** Ids go whole. A client shows an id and its value in one array, and would have to copy the values for that. */
     private int writeWithValues(Block block, long rows, int pack) {
         int count = Long.bitCount(rows);
-        int lengths = block.lengths(rows);
-        int idBytes = block.prefixBytes() * count + Columns.tailBytes(lengths);
+        int valueBytes = Columns.valueBytes(block.lengths(rows));
         int headersTo = pack + Packs.SIZES_BYTES + Packs.PACKING_BYTES;
-        int idsTo = headersTo + block.headerBytes() * count;
-        Packs.putSizes(buffer, pack, count, idBytes, Columns.valueBytes(lengths));
+        int idsStart = headersTo + block.headerBytes() * count;
+        int idsTo = idsStart;
         Packs.copyWithoutPrefix(block.data, block.packingAt(), buffer, pack + Packs.SIZES_BYTES);
         for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
             int from = runStart(rest);
             int to = runEnd(rest);
             headersTo = copy(block, block.headerAt(from), block.headerAt(to), headersTo);
-            idsTo = Packs.copyIds(
-                    block.data, block.packingAt(), block.headerAt(from), block.tailAt(from), to - from, buffer, idsTo);
+            idsTo = block.copyIds(from, to, buffer, idsTo);
         }
-        return Columns.valueBytes(lengths) == 0 ? idsTo : writeValues(block, rows, idsTo);
+        Packs.putSizes(buffer, pack, count, idsTo - idsStart, valueBytes);
+        return valueBytes == 0 ? idsTo : writeValues(block, rows, idsTo);
     }
 
     private int writeAttributes(Block block, long rows, int pack, int start) {

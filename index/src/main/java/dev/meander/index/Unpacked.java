@@ -33,6 +33,19 @@ final class Unpacked {
         return end - Rows.HEADER_BYTES * size;
     }
 
+    /** Whether the id of the stored row at {@code at} ends with a UUID. */
+    static boolean hasUuid(byte[] rows, int at) {
+        return Uuids.ends(rows, at + Rows.HEADER_BYTES, at + Rows.HEADER_BYTES + Rows.idBytes(rows, at));
+    }
+
+    boolean allHaveUuids() {
+        int at = 0;
+        while (at < end && hasUuid(rows, at)) {
+            at = after(at);
+        }
+        return at == end;
+    }
+
     /** There must be a row. */
     Packer packer() {
         Packer packer = new Packer(rows, 0);

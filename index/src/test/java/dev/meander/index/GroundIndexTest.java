@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +89,18 @@ class GroundIndexTest {
         assertThat((threads.getCurrentThreadAllocatedBytes() - before) / items.size())
                 .isLessThan(1200);
         assertThat((index.memoryBytes() - index.bytes()) / index.count()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    void uuidsTakeSixteenBytes() {
+        Random random = new Random(1);
+        Ranges ranges = new Ranges();
+        for (int i = 0; i < 50_000; i++) {
+            UUID id = new UUID(random.nextLong(), random.nextLong());
+            ranges.put(Item.of("l", "bike:" + id, random.nextDouble(), 8, 1, 100));
+        }
+        GroundIndex index = ranges.at(Key.FIRST);
+        assertThat(index.memoryBytes() / index.count()).isLessThanOrEqualTo(100 + 16 + 32);
     }
 
     @Test

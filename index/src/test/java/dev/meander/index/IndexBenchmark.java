@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -23,12 +24,14 @@ import java.util.stream.IntStream;
 /**
  * Times the index alone on two million items in 20 cities of Zipf sizes, in ranges of 100,000. Every call goes to a
  * random item's place, so processor caches are cold. Arguments: the value size, and a pattern for the lines to run.
+ * With {@code -Duuids=true} the ids are random.
  */
 final class IndexBenchmark {
     private static final int ITEMS = 2_000_000;
     private static final int RANGE_ITEMS = 100_000;
     private static final int PILE = 200_000;
     private static final int CALLS = 40_000;
+    private static final boolean UUIDS = Boolean.getBoolean("uuids");
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final SplittableRandom random = new SplittableRandom(42);
@@ -94,8 +97,8 @@ final class IndexBenchmark {
         for (int i = 0; i < ITEMS; i++) {
             int city = ~Arrays.binarySearch(weights, random.nextDouble(weights[19]));
             String layer = i % 1000 == 0 ? "rare" : "main";
-            Item centre =
-                    Item.of(layer, "it" + (1_000_000_000 + i), city * 37 % 95 - 35, city * 17 - 163, 1, valueBytes);
+            String id = UUIDS ? new UUID(random.nextLong(), random.nextLong()).toString() : "it" + (1_000_000_000 + i);
+            Item centre = Item.of(layer, id, city * 37 % 95 - 35, city * 17 - 163, 1, valueBytes);
             items[i] = away(centre, 3000 * (random.nextExponential() + random.nextExponential()));
         }
         Item[] sorted = items.clone();

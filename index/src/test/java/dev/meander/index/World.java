@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Random writes and splits around one awkward spot, applied to real ranges and to a sorted map. */
 final class World {
@@ -34,6 +35,7 @@ final class World {
     private final int largestValue;
     private final String idPrefix;
     private final double fieldShare;
+    private final double uuidShare;
     private long version;
 
     World(long seed) {
@@ -45,6 +47,7 @@ final class World {
         largestValue = new int[] {1, 200, 200, 40_000}[random.nextInt(4)];
         idPrefix = "i".repeat(new int[] {0, 2, 2, 36, 500}[(int) (seed % 5)]);
         fieldShare = new double[] {0, 0.02, 0.5, 1}[(int) (seed % 4)];
+        uuidShare = new double[] {0, 0, 0, 0, 0.5, 0.98, 1}[(int) (seed % 7)];
         venues.add(spot);
         for (int i = random.nextInt(3) * random.nextInt(20); i > 0; i--) {
             venues.add(position());
@@ -84,7 +87,7 @@ final class World {
             } else if (random.nextDouble() < removeShare) {
                 remove(someItem());
             } else if (random.nextInt(4) > 0) {
-                put(layer(), idPrefix + version, at, valueBytes());
+                put(layer(), newId(), at, valueBytes());
             } else {
                 // A new value, a nudge within the cell, or a second copy such as a move leaves for a while.
                 Item old = someItem();
@@ -138,6 +141,15 @@ final class World {
             fields.put("rare" + random.nextInt(50), "x".repeat(random.nextInt(65)));
         }
         return fields;
+    }
+
+    private String newId() {
+        SplittableRandom own = new SplittableRandom(version);
+        if (own.nextDouble() >= uuidShare) {
+            return idPrefix + version;
+        }
+        String before = idPrefix.length() == 2 ? idPrefix + version : idPrefix.substring(idPrefix.length() / 20);
+        return before + new UUID(own.nextLong(), own.nextLong());
     }
 
     private int valueBytes() {

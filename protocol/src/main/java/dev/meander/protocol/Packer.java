@@ -83,6 +83,11 @@ public final class Packer {
                 first, firstIdAt, rows, at + Rows.HEADER_BYTES, Math.min(prefixBytes, Rows.idBytes(rows, at)));
     }
 
+    /** Keeps so many of the last bytes of every id out of the prefix. No id may be shorter. */
+    public void endPrefixBefore(int lastBytes) {
+        prefixBytes = Math.min(prefixBytes, (int) least[Packs.ID_LENGTH] - lastBytes);
+    }
+
     /** With the prefix. */
     public int packingBytes() {
         return Packs.PACKING_BYTES + prefixBytes;

@@ -1,5 +1,7 @@
 package dev.meander.server.home.state;
 
+import dev.meander.index.Uuids;
+import dev.meander.protocol.ItemName;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * The rows of one page, appended to small arrays, so that growing copies nothing and leaves the collector nothing. A
- * row is its layer's code and the length of the rest of its name (2 bytes), cell (8), version (8), and that rest. It is
- * known by its address, and the first is at 0.
+ * row is its layer's code and the length of the rest of its name (2 bytes), cell (8), version (8), and that rest, with
+ * any UUID at its end packed. It is known by its address, and the first is at 0.
  */
 final class HomeSlabs {
     private static final int SLAB_SHIFT = 10;
@@ -19,6 +21,11 @@ final class HomeSlabs {
     private static final int CELL = 2;
     private static final int VERSION = 10;
     private static final int NAME = 18;
+
+    /** More than any name's length. Added to the length of what comes before a UUID, it says that one follows. */
+    private static final int BEFORE_UUID = ItemName.MAX_LAYER_BYTES + ItemName.MAX_ID_BYTES + 2;
+
+    private static final int MAX_LENGTH = (1 << (Character.SIZE - LayerCodes.BITS)) - 1;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -43,9 +50,15 @@ final class HomeSlabs {
         int code = layers.codeOf(name);
         int skipped = layers.prefix(code).length;
         int rest = name.length - skipped;
-        int at = reserve(NAME + rest);
-        CHAR.set(slab(at), offset(at), (char) (rest << LayerCodes.BITS | code));
-        System.arraycopy(name, skipped, slab(at), offset(at) + NAME, rest);
+        int idOffset = 1 + Byte.toUnsignedInt(name[0]);
+        boolean uuid = Uuids.ends(name, idOffset, name.length) && BEFORE_UUID + rest - Uuids.TEXT_BYTES <= MAX_LENGTH;
+        int plain = uuid ? rest - Uuids.TEXT_BYTES : rest;
+        int at = reserve(NAME + plain + (uuid ? Uuids.PACKED_BYTES : 0));
+        CHAR.set(slab(at), offset(at), (char) ((uuid ? BEFORE_UUID + plain : plain) << LayerCodes.BITS | code));
+        System.arraycopy(name, skipped, slab(at), offset(at) + NAME, plain);
+        if (uuid) {
+            Uuids.pack(name, skipped + plain, slab(at), offset(at) + NAME + plain);
+        }
         return at;
     }
 
@@ -65,7 +78,7 @@ final class HomeSlabs {
     }
 
     int size(int at) {
-        return NAME + rest(at);
+        return NAME + plain(at) + (hasUuid(at) ? Uuids.PACKED_BYTES : 0);
     }
 
     long cell(int at) {
@@ -82,13 +95,16 @@ final class HomeSlabs {
     }
 
     int nameBytes(int at) {
-        return layers.prefix(code(at)).length + rest(at);
+        return layers.prefix(code(at)).length + plain(at) + (hasUuid(at) ? Uuids.TEXT_BYTES : 0);
     }
 
     byte[] name(int at) {
         byte[] prefix = layers.prefix(code(at));
-        byte[] name = Arrays.copyOf(prefix, prefix.length + rest(at));
-        System.arraycopy(slab(at), offset(at) + NAME, name, prefix.length, rest(at));
+        byte[] name = Arrays.copyOf(prefix, nameBytes(at));
+        System.arraycopy(slab(at), offset(at) + NAME, name, prefix.length, plain(at));
+        if (hasUuid(at)) {
+            Uuids.unpack(slab(at), offset(at) + NAME + plain(at), name, name.length - Uuids.TEXT_BYTES);
+        }
         return name;
     }
 
@@ -97,14 +113,20 @@ final class HomeSlabs {
         int from = offset(at) + NAME;
         return code(at) != 0
                 ? Arrays.equals(layers.prefix(code(at)), prefix)
-                : rest(at) > prefix.length
+                : plain(at) >= prefix.length
                         && Arrays.equals(slab(at), from, from + prefix.length, prefix, 0, prefix.length);
     }
 
     boolean isNamed(int at, byte[] name) {
         int from = offset(at) + NAME;
-        return layers.starts(name, code(at))
-                && Arrays.equals(slab(at), from, from + rest(at), name, layers.prefix(code(at)).length, name.length);
+        int plain = plain(at);
+        int skipped = layers.prefix(code(at)).length;
+        return name.length == nameBytes(at)
+                && layers.starts(name, code(at))
+                && Arrays.equals(slab(at), from, from + plain, name, skipped, skipped + plain)
+                && (!hasUuid(at)
+                        || (Uuids.ends(name, skipped, name.length)
+                                && Uuids.matches(slab(at), from + plain, name, skipped + plain)));
     }
 
     private int reserve(int bytes) {
@@ -128,8 +150,13 @@ final class HomeSlabs {
         return head(at) & ((1 << LayerCodes.BITS) - 1);
     }
 
-    private int rest(int at) {
-        return head(at) >>> LayerCodes.BITS;
+    private boolean hasUuid(int at) {
+        return head(at) >>> LayerCodes.BITS >= BEFORE_UUID;
+    }
+
+    /** How many bytes of the name are stored as they are. */
+    private int plain(int at) {
+        return (head(at) >>> LayerCodes.BITS) - (hasUuid(at) ? BEFORE_UUID : 0);
     }
 
     private byte[] slab(int at) {

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HomeTableTest {
@@ -178,11 +180,17 @@ class HomeTableTest {
         }
     }
 
-    @Test
-    void tellsApartNamesOfOneKey() {
+    @ParameterizedTest
+    @CsvSource({
+        "x, b, x",
+        "0000000a-0000-0000-0000-000000000000, a, 0000000A-0000-0000-0000-000000000000",
+        "0000000a-0000-0000-0000-000000000000, a, 0000000a-0000-0000-0000-000000000001",
+        "0000000a-0000-0000-0000-000000000000, a, 0000000a_0000-0000-0000-000000000000"
+    })
+    void tellsApartNamesOfOneKey(String id, String otherLayer, String otherId) {
         HomePage page = new HomePage(0, new LayerCodes(), 0);
-        ItemName first = ItemName.of("a".getBytes(UTF_8), "x".getBytes(UTF_8));
-        ItemName second = ItemName.of("b".getBytes(UTF_8), "x".getBytes(UTF_8));
+        ItemName first = ItemName.of("a".getBytes(UTF_8), id.getBytes(UTF_8));
+        ItemName second = ItemName.of(otherLayer.getBytes(UTF_8), otherId.getBytes(UTF_8));
         page.put(START, first.bytes(), new HomeRow(1, 1, List.of()));
         assertThat(page.get(START, second.bytes())).isEqualTo(HomeRow.ABSENT);
         page.put(START, second.bytes(), new HomeRow(2, 2, List.of()));
@@ -190,11 +198,13 @@ class HomeTableTest {
         assertThat(page.cell(START, second.bytes())).isEqualTo(2);
     }
 
-    /** In more layers than have codes, and now and then of the greatest length. */
+    /** In more layers than have codes, often with a UUID, and now and then of the greatest length. */
     private static ItemName name(int number) {
         boolean longest = number % 97 == 0;
         String layer = Strings.padEnd("l" + number % 100, longest ? ItemName.MAX_LAYER_BYTES : 0, '-');
-        String id = Strings.padEnd(Integer.toString(number / 100), longest ? ItemName.MAX_ID_BYTES : 0, '-');
+        String uuid = number % 3 == 0 ? new UUID(-number, number).toString() : "";
+        String start = number % 6 == 0 ? "" : Integer.toString(number / 100);
+        String id = Strings.padEnd(start, longest ? ItemName.MAX_ID_BYTES - uuid.length() : 0, '-') + uuid;
         return ItemName.of(layer.getBytes(UTF_8), id.getBytes(UTF_8));
     }
 }
