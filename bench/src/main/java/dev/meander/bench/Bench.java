@@ -8,6 +8,7 @@ import dev.meander.bench.check.Sampler;
 import dev.meander.bench.check.Sighting;
 import dev.meander.bench.report.CpuMeter;
 import dev.meander.bench.report.Result;
+import dev.meander.bench.report.StageMeter;
 import dev.meander.bench.report.Tally;
 import dev.meander.bench.report.Tally.Count;
 import dev.meander.bench.traffic.Operation;
@@ -125,6 +126,7 @@ public record Bench(
             throws InterruptedException {
         CpuMeter ownCpu = new CpuMeter(() -> List.of(ProcessHandle.current()));
         CpuMeter serverCpu = new CpuMeter(servers);
+        StageMeter stages = new StageMeter(clients);
         List<Tally> timeline = new ArrayList<>();
         for (int second = -1; second < seconds; second++) {
             TimeUnit.NANOSECONDS.sleep(origin + (second + 1) * SECOND - System.nanoTime());
@@ -132,6 +134,7 @@ public record Bench(
             Tally readings = new Tally();
             readings.add(Count.CLIENT_CPU_MICROS, ownCpu.microsSinceLastCall());
             readings.add(Count.SERVER_CPU_MICROS, serverCpu.microsSinceLastCall());
+            stages.addSinceLastCall(readings);
             watch.gauges().accept(readings);
             if (second >= 0) {
                 timeline.add(readings);

@@ -95,10 +95,14 @@ final class Scores {
             if (answer == null) {
                 tally.add(Count.FAILED_QUERIES, 1);
             } else {
+                int searching = answer.serversContacted() - answer.witnesses();
                 tally.add(Count.ITEMS_RETURNED, answer.size());
                 tally.record(Spread.SERVERS, answer.serversContacted());
+                tally.record(Spread.SEARCHING, searching);
+                tally.record(Spread.WITNESSES, answer.witnesses());
                 if (query.limit() == 0 && query.radiusMeters() == 1000) {
                     tally.record(Spread.SERVERS_1KM, answer.serversContacted());
+                    tally.record(Spread.SEARCHING_1KM, searching);
                 }
             }
         }

@@ -136,7 +136,10 @@ final class SearchCommands {
             terminal()
                     .say(Terminal.number(found)
                             + (found == 1 ? " item" : " items")
-                            + (how == null ? "" : ", from ranges " + how.ranges() + " on servers " + how.servers()));
+                            + (how == null
+                                    ? ""
+                                    : ", from ranges " + how.ranges() + " on servers " + how.servers() + ", of which "
+                                            + how.witnesses() + " only witnessed"));
             if (next() != null) {
                 terminal().say("For the next page: --after " + next());
             }

@@ -58,6 +58,11 @@ public final class Answer {
         return found.trace().servers().size();
     }
 
+    /** How many of those were only witnesses, and searched nothing. */
+    public int witnesses() {
+        return serversContacted() - found.trace().searching();
+    }
+
     /** How the search has run, up to this page. Any answer can say; it costs nothing until asked. */
     public Explain explain() {
         return found.trace().explain(found.search().area);

@@ -32,6 +32,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.StageTimes;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -89,6 +90,11 @@ public final class AsyncClient implements AutoCloseable {
      */
     public void abandonChangesAt(IntSupplier pauses) {
         loops.first().usage.pauses = pauses;
+    }
+
+    /** How long the stages of its calls have taken, its siblings' included. The histograms go on counting. */
+    public StageTimes<ClientStage> stageTimes() {
+        return loops.first().usage.stages;
     }
 
     private static AsyncClient on(

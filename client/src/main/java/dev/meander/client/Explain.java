@@ -9,10 +9,17 @@ import java.util.List;
  * @param ranges the ids of the ranges that it read
  * @param servers the name of every server contacted, hedges, retries and relays included. Those that were asked for rows
  *     come first, then those that were only pinged as witnesses.
+ * @param witnesses those last ones
  * @param covering the keys that cover its area
  * @param requests how many requests it sent
  * @param hedges how many of those were hedges
  * @param chases how many moving items it had to follow
  */
 public record Explain(
-        List<Long> ranges, List<String> servers, List<Span> covering, int requests, int hedges, int chases) {}
+        List<Long> ranges,
+        List<String> servers,
+        List<String> witnesses,
+        List<Span> covering,
+        int requests,
+        int hedges,
+        int chases) {}

@@ -64,6 +64,7 @@ class RoutingTest {
         Explain explain = cluster.loop.await(cluster.client().search(HERE)).explain();
 
         assertThat(explain.servers()).as("a replica and its witness").hasSize(2).isSubsetOf("n1", "n2", "n3");
+        assertThat(explain.witnesses()).containsExactly(explain.servers().get(1));
     }
 
     @Test

@@ -6,8 +6,10 @@ import com.google.common.base.Throwables;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
 import dev.meander.protocol.Protocol;
+import dev.meander.protocol.StageTimes;
 import dev.meander.server.Node;
 import dev.meander.server.base.CallMonitor;
+import dev.meander.server.base.ServerStage;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.storage.DamagedDiskException;
@@ -225,6 +227,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     @Override
     public CallMonitor callMonitor() {
         return metrics.calls.monitor(runtime::nanos);
+    }
+
+    @Override
+    public StageTimes<ServerStage> stageTimes() {
+        return metrics.stages;
     }
 
     private void end(End end) {

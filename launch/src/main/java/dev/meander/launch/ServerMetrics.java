@@ -1,6 +1,9 @@
 package dev.meander.launch;
 
+import dev.meander.gateway.common.StageHistograms;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.StageTimes;
+import dev.meander.server.base.ServerStage;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -18,6 +21,7 @@ final class ServerMetrics {
 
     final CallMetrics calls;
     final DiskMetrics disk;
+    final StageTimes<ServerStage> stages = new StageTimes<>(ServerStage.class);
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Histogram loopDelay = seconds(
@@ -60,6 +64,7 @@ final class ServerMetrics {
     MetricSnapshots scrape(boolean ready, Map<String, Long> events) {
         MetricSnapshots.Builder all = MetricSnapshots.builder();
         registry.scrape().forEach(all::metricSnapshot);
+        all.metricSnapshot(StageHistograms.of(PREFIX, stages));
         all.metricSnapshot(gauge("ready", "1 if /readyz answers 200", () -> ready ? 1 : 0)
                 .build()
                 .collect());

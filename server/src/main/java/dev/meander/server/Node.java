@@ -7,11 +7,13 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.StageTimes;
 import dev.meander.server.barrier.BarrierService;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
+import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.cluster.ClusterService;
@@ -62,6 +64,10 @@ public final class Node {
         default CallMonitor callMonitor() {
             return CallMonitor.NONE;
         }
+
+        default StageTimes<ServerStage> stageTimes() {
+            return new StageTimes<>(ServerStage.class);
+        }
     }
 
     private final NodeConfig config;
@@ -105,7 +111,7 @@ public final class Node {
                 map,
                 config.settings(),
                 new VersionClock(loop),
-                new Counters(),
+                new Counters(owner.stageTimes()),
                 new ClusterVersion(
                         config.versions(),
                         saved.node().getCluster() != 0,

@@ -23,6 +23,9 @@ public final class Tally {
         WRONG,
         CLIENT_CPU_MICROS,
         SERVER_CPU_MICROS,
+        READ_QUEUE_MICROS,
+        READ_REPLY_MICROS,
+        READ_WITNESS_MICROS,
         // The rest describe the cluster in one second. One shard reads them, and their sum over time means nothing.
         RANGES,
         SPLITS,
@@ -45,7 +48,12 @@ public final class Tally {
         SEND_LAG,
         SERVERS,
         /** Servers contacted by a search for everything within 1 km. */
-        SERVERS_1KM
+        SERVERS_1KM,
+        /** Those of the servers contacted that were asked for rows. */
+        SEARCHING,
+        SEARCHING_1KM,
+        /** The others. */
+        WITNESSES
     }
 
     /** The form in a file: each histogram in HdrHistogram's compressed encoding. */

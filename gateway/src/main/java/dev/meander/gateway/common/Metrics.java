@@ -2,6 +2,7 @@ package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.StageTimes;
 import dev.meander.wire.ClusterStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -79,8 +80,9 @@ public final class Metrics {
     }
 
     /** The text format. {@code status} is null if none came in time, though a server may have answered a ping. */
-    public byte[] scrape(@Nullable ClusterStatus status, boolean pinged) {
+    public byte[] scrape(@Nullable ClusterStatus status, boolean pinged, StageTimes<?> stages) {
         List<MetricSnapshot> all = new ArrayList<>(registry.scrape().stream().toList());
+        all.add(StageHistograms.of("meander_gateway_", stages));
         all.add(single("reachable", "1 if a server answered this scrape", status != null || pinged ? 1 : 0));
         addVerdict(all, status == null ? UNREACHABLE : status);
         // Only the control range knows the loads and the servers' states. Unknown is not zero, so it is left out.

@@ -32,7 +32,11 @@ final class OperatorCalls {
         exchange.reply(
                 Metrics.CONTENT_TYPE,
                 soon(exchange, worker.status(true))
-                        .handle((status, thrown) -> worker.metrics().scrape(status, pinged.getNow(false))));
+                        .handle((status, thrown) -> worker.metrics()
+                                .scrape(
+                                        status,
+                                        pinged.getNow(false),
+                                        worker.client().stageTimes())));
     }
 
     static void health(Exchange exchange) {

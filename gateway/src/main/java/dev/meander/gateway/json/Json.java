@@ -101,6 +101,7 @@ public final class Json {
             explain.ranges().forEach(id -> json.writeNumber(id.longValue()));
             json.writeEndArray();
             strings(json, "servers", explain.servers());
+            strings(json, "witnesses", explain.witnesses());
             objects(json, "covering", explain.covering(), span -> span(json, span));
             json.writeNumberProperty("requests", explain.requests())
                     .writeNumberProperty("hedges", explain.hedges())

@@ -8,6 +8,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
@@ -109,11 +110,17 @@ public final class StepService {
     private Gathering gather(long range) {
         Gathering gathering = new Gathering();
         byRange.put(range, gathering);
+        long began = services.loop().nanos();
         replicas.batcher.add(() -> {
+            passed(ServerStage.GROUND_QUEUE, began);
             byRange.remove(range, gathering);
             take(range, gathering.calls);
         });
         return gathering;
+    }
+
+    private void passed(ServerStage stage, long beganNanos) {
+        services.counters().stages.record(stage, services.loop().nanos() - beganNanos);
     }
 
     private void take(long range, List<Call> calls) {
@@ -224,6 +231,7 @@ public final class StepService {
     private final class Entry implements Leadership.Outcome {
         private final Replica replica;
         private final List<Call> calls;
+        private final long proposedNanos = services.loop().nanos();
         private long heldBytes;
 
         Entry(Replica replica, List<Call> calls) {
@@ -256,6 +264,7 @@ public final class StepService {
         @Override
         public void accept(@Nullable Object result) {
             forwardedBytes -= heldBytes;
+            passed(ServerStage.GROUND_COMMIT, proposedNanos);
             answer(replica, calls, (StepReply.Builder) requireNonNull(result));
         }
 

@@ -9,6 +9,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Rate;
+import dev.meander.server.base.ServerStage;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
@@ -356,7 +357,11 @@ public final class ReadQueue {
                 park(next, SLICE_NANOS + waitedNanos / 4);
             }
         } else {
+            long searched = loop.nanos();
             next.caller().accept(reply);
+            counters.stages.record(ServerStage.READ_QUEUE, waitedNanos);
+            counters.stages.record(ServerStage.READ_SEARCH, searched - nowNanos);
+            counters.stages.record(ServerStage.READ_ENCODE, loop.nanos() - searched);
         }
     }
 

@@ -1,12 +1,13 @@
 package dev.meander.server.base;
 
+import dev.meander.protocol.StageTimes;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
-/** How often things have happened on this server, the rare ones above all. */
+/** How often things have happened on this server, the rare ones above all, and how long its calls' stages took. */
 public final class Counters {
     public enum Event {
         QUERIES,
@@ -57,9 +58,19 @@ public final class Counters {
         CHECKPOINTS
     }
 
+    public final StageTimes<ServerStage> stages;
+
     /** Query threads count too. */
     private final LongAdder[] counts =
             Stream.generate(LongAdder::new).limit(Event.values().length).toArray(LongAdder[]::new);
+
+    public Counters() {
+        this(new StageTimes<>(ServerStage.class));
+    }
+
+    public Counters(StageTimes<ServerStage> stages) {
+        this.stages = stages;
+    }
 
     @SuppressWarnings("EnumOrdinal") // only an index into this array
     public void add(Event event, long count) {

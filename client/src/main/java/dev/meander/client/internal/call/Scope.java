@@ -1,10 +1,12 @@
 package dev.meander.client.internal.call;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.client.ClientStage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
+import dev.meander.protocol.StageTimes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +95,10 @@ public final class Scope {
     /** Whether its caller may have given it up, so that it must change nothing more. */
     public boolean isAbandoned() {
         return pauses != group.usage.pauses.getAsInt();
+    }
+
+    public StageTimes<ClientStage> stages() {
+        return group.usage.stages;
     }
 
     public boolean hasEnded() {

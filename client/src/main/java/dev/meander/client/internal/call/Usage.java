@@ -1,8 +1,10 @@
 package dev.meander.client.internal.call;
 
+import dev.meander.client.ClientStage;
 import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
+import dev.meander.protocol.StageTimes;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -19,6 +21,8 @@ public final class Usage {
 
     /** Rises whenever the callers may have given up the changes that are in progress. */
     public volatile IntSupplier pauses = () -> TransitLimits.UNWATCHED;
+
+    public final StageTimes<ClientStage> stages = new StageTimes<>(ClientStage.class);
 
     public final Intake.Waiting waitingReads = new Intake.Waiting();
     public final Intake.Waiting waitingWrites = new Intake.Waiting();

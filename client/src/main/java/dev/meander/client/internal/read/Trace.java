@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Trace {
     public record Visit(Route route, @Nullable Visit earlier) {}
 
-    public record Snapshot(List<Peer> servers, @Nullable Visit last, int requests, int hedges, int chases) {
+    /** The first {@code searching} of the servers were asked for rows, or passed such a request on. */
+    public record Snapshot(
+            List<Peer> servers, int searching, @Nullable Visit last, int requests, int hedges, int chases) {
         public Explain explain(Area area) {
             List<Long> ranges = routesFrom(last)
                     .distinct()
@@ -25,7 +27,8 @@ final class Trace {
                     .distinct()
                     .toList();
             List<String> names = servers.stream().map(Peer::name).toList();
-            return new Explain(ranges, names, area.covering(), requests, hedges, chases);
+            return new Explain(
+                    ranges, names, names.subList(searching, names.size()), area.covering(), requests, hedges, chases);
         }
     }
 
@@ -71,8 +74,9 @@ final class Trace {
     Snapshot snapshot() {
         List<Peer> contacted = new ArrayList<>(servers.size() + witnesses.size());
         servers.forEach(peer -> addOnce(peer, contacted));
+        int searching = contacted.size();
         witnesses.forEach(peer -> addOnce(peer, contacted));
-        return new Snapshot(contacted, last, requests, hedges, chases);
+        return new Snapshot(contacted, searching, last, requests, hedges, chases);
     }
 
     /** A detour is a peer of its own, which stands for two servers. */

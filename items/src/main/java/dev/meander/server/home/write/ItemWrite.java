@@ -14,6 +14,7 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
+import dev.meander.server.base.ServerStage;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeRow;
@@ -48,7 +49,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private @Nullable Pending pending;
 
     long cell;
-    /** When it began, and later when it went to the ground. */
+    /** When its present stage began. */
     private long waitingNanos;
 
     /** The home had no row for the name, and only this write can give it one. */
@@ -194,6 +195,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
     /** The write goes into an entry, and from then on may take effect. */
     Write propose() {
+        passed(ServerStage.HOME_QUEUE);
         proposed = true;
         // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
         return verdict == StepReply.Result.DONE
@@ -206,6 +208,7 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     void logged(Decision decision) {
+        passed(ServerStage.HOME_COMMIT);
         existed = decision.existed();
         if (decision.pending() != null) {
             drive(decision.pending());
@@ -253,12 +256,19 @@ final class ItemWrite implements GroundCaller.Sender {
             }
             case DONE -> {
                 current.arrived = true;
+                passed(ServerStage.HOME_STEPS);
                 home.log.done(place());
                 finish(current.result(existed));
             }
             // Only a newer leader can have gone further, and it does so only when this change is done.
             default -> home.end();
         }
+    }
+
+    private void passed(ServerStage stage) {
+        long now = home.services.loop().nanos();
+        home.services.counters().stages.record(stage, now - waitingNanos);
+        waitingNanos = now;
     }
 
     private Key stepKey() {
