@@ -75,7 +75,7 @@ final class Store {
         this.reporter = reporter;
         this.workers = workers;
         this.committed = publish(runs);
-        this.sweep = new Sweep(runs, leastSliceBytes, new SplittableRandom(), System.nanoTime());
+        this.sweep = new Sweep(runs, leastSliceBytes, Sweep.SLACK_BYTES, new SplittableRandom(), System.nanoTime());
     }
 
     long storedBytes() {

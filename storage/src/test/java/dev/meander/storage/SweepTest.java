@@ -33,7 +33,7 @@ class SweepTest {
         SplittableRandom random = new SplittableRandom(1);
         List<Integer> livePercents = IntStream.range(0, 20)
                 .mapToObj(server -> {
-                    Sweep sweep = new Sweep(runs, 1000, random.split(), 0);
+                    Sweep sweep = new Sweep(runs, 1000, 200_000, random.split(), 0);
                     int percent = 100;
                     do {
                         sweep.estimateLive(runs.bytes() * --percent / 100);
@@ -48,7 +48,7 @@ class SweepTest {
     @Test
     void rowsThatTheEstimateLeavesOutAreSweptAgainOnlyAfterAChangeAndAPause() throws IOException {
         Runs swept = new Runs(List.of(run(Run.SLICE, 1000)));
-        Sweep sweep = new Sweep(swept, 1000, new SplittableRandom(1), 0);
+        Sweep sweep = new Sweep(swept, 1000, 200_000, new SplittableRandom(1), 0);
         sweep.estimateLive(0);
         sweep.begun(0);
         sweep.swept(Merge.of(swept, 0, 1, Span.ALL, Run.SLICE), 1000);
@@ -57,6 +57,32 @@ class SweepTest {
         Runs changed = swept.inserting(1, run(0, 1));
         assertThat(sweep.isDue(changed, MINUTE_NANOS / 10)).isFalse();
         assertThat(sweep.isDue(changed, MINUTE_NANOS)).isTrue();
+    }
+
+    @Test
+    void aStoreThatOnlyGrowsIsSweptBeforeMostOfItWouldExistTwice() throws IOException {
+        Runs swept = new Runs(List.of(run(Run.SLICE, 6000)));
+        Sweep sweep = new Sweep(swept, 1000, 200_000, new SplittableRandom(1), 0);
+
+        Runs grown = swept.inserting(1, run(0, 3000));
+        sweep.estimateLive(grown.bytes());
+        assertThat(sweep.isDue(grown, 0)).isFalse();
+
+        grown = grown.inserting(2, run(0, 1500));
+        sweep.estimateLive(grown.bytes());
+        assertThat(sweep.isDue(grown, 0)).isTrue();
+    }
+
+    @Test
+    void onlyRowsThatReplaceOthersHurryASweep() throws IOException {
+        Runs runs = new Runs(List.of(run(Run.SLICE, 1000), run(0, 500)));
+        Sweep sweep = new Sweep(runs, 1000, 200_000, new SplittableRandom(1), 0);
+        sweep.estimateLive(runs.list().getFirst().bytes());
+        sweep.begun(0);
+        assertThat(sweep.isBehind(runs)).isTrue();
+
+        sweep.estimateLive(runs.bytes());
+        assertThat(sweep.isBehind(runs)).isFalse();
     }
 
     private Run run(int level, int rows) throws IOException {

@@ -6,6 +6,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
@@ -412,14 +413,21 @@ public final class Persistence implements ReplicaHost.Store {
         replica.wake();
     }
 
+    /** A ground row holds its name beside the bytes that its range counts. The homes know how long names are. */
     private void estimateLive(Changes written) {
         long items = 0;
         long bytes = 0;
+        long names = 0;
+        long nameBytes = 0;
         for (Replica replica : table.all()) {
             items += replica.state().items();
             bytes += replica.state().bytes();
+            if (replica.kind() == RangeKind.HOME) {
+                names += replica.state().items();
+                nameBytes += replica.state().bytes();
+            }
         }
-        written.estimateLive(items, bytes);
+        written.estimateLive(items, bytes + (items - names) * (nameBytes / Math.max(1, names)));
     }
 
     private void saveNode() {
