@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,11 @@ public final class Calls {
     /** No call is due before this, which spares going through the thousands that a failure holds up. */
     private long firstDeadlineNanos = Long.MAX_VALUE;
 
-    private record Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {}
+    private record Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {
+        Call mappingReply(UnaryOperator<Message> mapping) {
+            return new Call(connection, cluster, deadlineNanos, reply -> onReply.accept(mapping.apply(reply)));
+        }
+    }
 
     public Calls(Loop loop, Network network) {
         this.loop = loop;
@@ -178,14 +183,15 @@ public final class Calls {
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
         long id = ++lastCall;
+        long deadlineNanos = loop.nanos() + timeoutNanos;
+        calls.put(id, new Call(connection, cluster, deadlineNanos, onReply));
         if (!connection.offer(request.setCall(id))) {
+            calls.remove(id);
             String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
             loop.execute(() ->
                     onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
             return;
         }
-        long deadlineNanos = loop.nanos() + timeoutNanos;
-        calls.put(id, new Call(connection, cluster, deadlineNanos, onReply));
         firstDeadlineNanos = Math.min(firstDeadlineNanos, deadlineNanos);
         if (!sweeping) {
             sweeping = true;
@@ -338,11 +344,18 @@ public final class Calls {
                     .build();
             introduced |= cluster != 0;
             if (open) {
-                link.send(OldFields.request(link, message));
+                send(message);
             } else {
                 unsent.add(copyOf(message));
             }
             return true;
+        }
+
+        private void send(Message message) {
+            if (OldFields.widens(link, message)) {
+                calls.computeIfPresent(message.getCall(), (id, call) -> call.mappingReply(OldFields::unfiltered));
+            }
+            link.send(OldFields.request(link, message));
         }
 
         /** As with {@link Link#send}, the message may wrap a buffer that its owner then reuses. */
@@ -357,7 +370,7 @@ public final class Calls {
         @Override
         public void opened(Link link) {
             open = true;
-            unsent.forEach(message -> link.send(OldFields.request(link, message)));
+            unsent.forEach(this::send);
             unsent.clear();
         }
 

@@ -3,6 +3,8 @@ package dev.meander.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -168,6 +170,22 @@ public final class Filter {
         for (int at = 1; at < bytes.length; at = Attributes.next(bytes, at) + 1) {
             visitor.visit(operator(at), bytes, at, isLast(at));
         }
+    }
+
+    /** The comparisons of each clause, each as the wire form of a filter of its own. */
+    List<List<ByteString>> clauses() {
+        List<List<ByteString>> clauses = new ArrayList<>();
+        List<ByteString> clause = new ArrayList<>();
+        forEach((operator, entry, at, last) -> {
+            byte[] comparison = Arrays.copyOfRange(entry, at - 1, Attributes.next(entry, at));
+            comparison[0] &= (byte) ~OR_NEXT;
+            clause.add(UnsafeByteOperations.unsafeWrap(comparison));
+            if (last) {
+                clauses.add(List.copyOf(clause));
+                clause.clear();
+            }
+        });
+        return clauses;
     }
 
     /** The conditions, with one reading of each. */

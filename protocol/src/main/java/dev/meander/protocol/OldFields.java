@@ -7,7 +7,8 @@ import dev.meander.wire.Message;
 import dev.meander.wire.MessageOrBuilder;
 import dev.meander.wire.WireItem;
 import dev.meander.wire.Write;
-import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,31 @@ public final class OldFields {
 
     private OldFields() {}
 
+    /** Whether a server at the other end of this link will find more than the search asks for. */
+    static boolean widens(Link link, Message request) {
+        return link.version() < Protocol.SINCE_0_5
+                && hasAlternatives(request.getQuery().getWhere());
+    }
+
+    /** Marks the reply to such a search. */
+    static Message unfiltered(Message reply) {
+        return reply.hasQueryReply()
+                ? reply.toBuilder()
+                        .setQueryReply(reply.getQueryReply().toBuilder().setUnfiltered(true))
+                        .build()
+                : reply;
+    }
+
     /** A request as a server at the other end of this link can read it. Such a server refuses a long. */
     static Message request(Link link, Message request) {
-        if (link.version() >= Protocol.SINCE_0_5 || !(request.hasQuery() || request.hasWrite())) {
+        if (link.version() >= Protocol.SINCE_0_5 || !(widens(link, request) || request.hasWrite())) {
             return request;
         }
         Message.Builder old = request.toBuilder();
         if (request.hasQuery()) {
             old.getQueryBuilder()
-                    .setWhere(withoutAlternatives(request.getQuery().getWhere()));
+                    .setWhere(plainClauses(request.getQuery().getWhere()))
+                    .clearWithoutAttributes();
         } else {
             old.getWriteBuilder().clearWrites();
             request.getWrite()
@@ -51,7 +68,7 @@ public final class OldFields {
         return write.getWhere().isEmpty()
                 ? write
                 : write.toBuilder()
-                        .setWhere(withoutAlternatives(write.getWhere()))
+                        .setWhere(withoutAlternatives(write.getWhere(), ByteString.EMPTY))
                         .build();
     }
 
@@ -96,22 +113,38 @@ public final class OldFields {
                 || reply.getLocateReply().getArrivingList().stream().anyMatch(OldFields::hasLong);
     }
 
-    /** Keeps the last of each set of alternatives, which is how 0.4.0 reads a condition's text. */
-    private static ByteString withoutAlternatives(ByteString where) {
-        Filter filter;
+    public static boolean hasAlternatives(ByteString where) {
+        return !where.isEmpty() && plainClauses(where).size() < where.size();
+    }
+
+    /**
+     * Keeps one comparison of each clause: the first that an item with these attributes meets, or else the last, which is how
+     * 0.4.0 reads a condition's text.
+     */
+    public static ByteString withoutAlternatives(ByteString where, ByteString attributes) {
+        return mapClauses(
+                where,
+                clause -> clause.stream()
+                        .filter(comparison -> Filter.of(comparison).matches(attributes))
+                        .findFirst()
+                        .orElse(clause.get(clause.size() - 1)));
+    }
+
+    private static ByteString plainClauses(ByteString where) {
+        return mapClauses(where, clause -> clause.size() == 1 ? clause.get(0) : ByteString.EMPTY);
+    }
+
+    private static ByteString mapClauses(ByteString where, Function<List<ByteString>, ByteString> mapping) {
+        List<List<ByteString>> clauses;
         try {
-            filter = Filter.of(where);
+            clauses = Filter.of(where).clauses();
         } catch (IllegalArgumentException malformed) {
             // A relay passes on what it has not checked, and the far server refuses it.
             return where;
         }
-        ByteArrayOutputStream kept = new ByteArrayOutputStream();
-        filter.forEach((operator, entry, at, last) -> {
-            if (last) {
-                kept.write(entry, at - 1, Attributes.next(entry, at) - at + 1);
-            }
-        });
-        return kept.size() == 0 ? where : ByteString.copyFrom(kept.toByteArray());
+        return clauses.isEmpty()
+                ? where
+                : ByteString.copyFrom(clauses.stream().map(mapping).toList());
     }
 
     /** Later clients send each such number as a long. */

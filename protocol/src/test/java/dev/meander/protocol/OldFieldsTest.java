@@ -34,7 +34,7 @@ class OldFieldsTest {
     }
 
     @Test
-    void anOldServerGetsTheConditionsThatItsOwnClientsSend() {
+    void anOldServerGetsAWiderSearchAndAStricterWrite() {
         ByteString where =
                 Filter.ALL.and("a>30").and("b=007").and("c=true").and("d!=1").toWire();
         ByteString old = Filter.ALL
@@ -44,7 +44,8 @@ class OldFieldsTest {
                 .and("d", "!=", "1")
                 .and("d", "!=", 1)
                 .toWire();
-        assertThat(OldFields.request(OLD, query(where))).isEqualTo(query(old));
+        assertThat(OldFields.request(OLD, query(where)))
+                .isEqualTo(query(Filter.ALL.and("d!=1").toWire()));
         assertThat(OldFields.request(OLD, write(where))).isEqualTo(write(old));
         assertThat(OldFields.request(NEW, query(where))).isEqualTo(query(where));
     }

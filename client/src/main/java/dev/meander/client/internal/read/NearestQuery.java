@@ -146,7 +146,8 @@ final class NearestQuery extends Query {
 
     @Override
     void received(Ask ask, Message message) {
-        if (message.getQueryReply().hasGaveUpAtM()) {
+        // The nearest N of unfiltered rows may hold no match at all.
+        if (message.getQueryReply().hasGaveUpAtM() || message.getQueryReply().getUnfiltered()) {
             end();
             onTooSparse.accept(message.getQueryReply().getGaveUpAtM());
         } else if ((search.values || search.attributes)

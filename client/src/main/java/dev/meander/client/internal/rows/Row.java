@@ -2,6 +2,7 @@ package dev.meander.client.internal.rows;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
@@ -102,18 +103,27 @@ public final class Row {
         if (detached) {
             return this;
         }
-        int attributes = chunk.attributesAt(row);
+        Chunk own = copy(true);
+        Row copy = new Row(own, 0, own.tailsAt, own.valuesAt, distanceMeters);
+        copy.detached = true;
+        return copy;
+    }
+
+    /** A chunk of only this row, in an array of its own. */
+    public Chunk copy(boolean withAttributes) {
         WireItem item = WireItem.newBuilder()
                 .setLat(chunk.lat(row))
                 .setLon(chunk.lon(row))
                 .setVersion(chunk.version(row))
                 .setValue(unsafeWrap(chunk.bytes, valueAt, chunk.valueBytes(row)))
-                .setAttributes(unsafeWrap(chunk.bytes, attributes, chunk.attributesAt(row + 1) - attributes))
+                .setAttributes(attributes())
                 .build();
-        Chunk own = Chunk.of(name(), item, true, true);
-        Row copy = new Row(own, 0, own.tailsAt, own.valuesAt, distanceMeters);
-        copy.detached = true;
-        return copy;
+        return Chunk.of(name(), item, true, withAttributes);
+    }
+
+    public ByteString attributes() {
+        int from = chunk.attributesAt(row);
+        return unsafeWrap(chunk.bytes, from, chunk.attributesAt(row + 1) - from);
     }
 
     public Bookmark bookmark() {

@@ -2,8 +2,10 @@ package dev.meander.client.internal.write;
 
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.LeaderSearch;
@@ -17,6 +19,7 @@ import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ public final class Writer implements Lanes.Owner {
     private final WriteSender sender;
     private final Lanes lanes;
     private final Resends resends;
+    private final ConflictCheck conflicts;
     private final ArrayDeque<PendingWrite> ready = new ArrayDeque<>();
     private final List<PendingWrite> delayed = new ArrayList<>();
     private boolean flushing;
@@ -51,6 +55,7 @@ public final class Writer implements Lanes.Owner {
         this.sender = new WriteSender(cluster, this::attempted);
         this.lanes = new Lanes(cluster, sender, this);
         this.resends = new Resends(cluster.loop);
+        this.conflicts = new ConflictCheck(cluster, options, new Scope.Group(usage));
     }
 
     /** False, with nothing done, if too many writes are waiting. */
@@ -68,6 +73,7 @@ public final class Writer implements Lanes.Owner {
     public void close() {
         closed = true;
         sender.recallAll(Errors.CLOSED);
+        conflicts.close();
         ready.addAll(delayed);
         delayed.clear();
         resends.releaseAll(ready::add);
@@ -292,15 +298,7 @@ public final class Writer implements Lanes.Owner {
         switch (failure.getCode()) {
             case CONFLICT -> {
                 resends.answered(peer, pending);
-                boolean missing = pending.write.needsItem() && !result.getExisted();
-                order.finish(
-                        pending,
-                        new Outcome(
-                                0,
-                                false,
-                                missing
-                                        ? Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
-                                        : Errors.of(failure)));
+                conflicted(pending, result);
             }
             case MISROUTED -> {
                 if (pending.tour != null) {
@@ -350,6 +348,17 @@ public final class Writer implements Lanes.Owner {
                 pending.tour = null;
                 delayed.add(pending);
             }
+        }
+    }
+
+    private void conflicted(PendingWrite pending, WriteResult result) {
+        Consumer<MeanderException> refuse = error -> order.finish(pending, new Outcome(0, false, error));
+        if (pending.write.needsItem() && !result.getExisted()) {
+            refuse.accept(Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name));
+        } else if (pending.narrowedWhere != null && result.getExisted()) {
+            conflicts.check(pending, Errors.of(result.getFailure()), refuse, () -> release(pending));
+        } else {
+            refuse.accept(Errors.of(result.getFailure()));
         }
     }
 
