@@ -9,8 +9,10 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
+import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -20,7 +22,6 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drops in a cluster that has yet to be upgraded, in which each home makes a cut of its own. */
@@ -83,28 +85,78 @@ class Version2DropScenarioTest extends DropScenarios {
         assertThat(steps).contains(DropStep.Kind.CLOSE);
     }
 
-    /** The distant home is revived from a copy that has seen neither the patches nor the drop. */
-    @Test
-    void aDropThatNeedsARecoveryTakesWhatWasPatchedWhileItRan() {
+    /**
+     * The distant home's last disk tells nothing of the patches or the drop. The disks would look the same had that home cut
+     * and then taken puts, as in {@link #aDropThatARecoveryBringsBackSparesWhatItSparedBefore}.
+     */
+    @ParameterizedTest
+    @CsvSource({"old, 0", "old, 1", "old, 65", "damaged, 0", "wiped, 0"})
+    void aRecoveryNamesEachItemThatALostCutMayHaveTaken(String lastDisk, int laterDrops) {
         Stage stage = withHeldUpDrop();
         List<Machine> machines = stage.cluster.machines;
+        IntStream.range(0, laterDrops)
+                .forEach(i -> call(stage, client -> client.dropLayer("l" + i)).join());
         stage.place(Key.FIRST, machines.subList(0, 3));
-        machines.get(5).stop(true);
+        machines.get(5).stop(false);
         patchAll(stage);
         passRetention(stage);
         Stream.of(0, 1, 3, 4).map(machines::get).forEach(machine -> machine.stop(true));
+        if (lastDisk.equals("damaged")) {
+            machines.get(5).drive.damage(Span.HOMES);
+        } else if (lastDisk.equals("wiped")) {
+            machines.get(5).wipe();
+        }
         machines.get(5).start();
         loseSteps(stage, _ -> false);
 
-        new Operator(stage.cluster).recover();
+        assertThatAllWhichStayAreNamed(stage, new Operator(stage.cluster).recover());
+    }
 
+    private static void assertThatAllWhichStayAreNamed(Stage stage, Findings findings) {
         stage.world.runFor(15 * World.SECONDS);
-        long left = call(stage, client -> client.count("bikes")).join();
-        KnownIssue.shows(
-                "bikes that are left",
-                () -> assertThat(left).as("bikes that are left").isZero());
-        assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(left);
+        List<ItemName> left = stage.client.readNow(Question.search(stage.town.whole())).hits().stream()
+                .map(hit -> Name.of(hit.item()).stored())
+                .filter(name -> name.layer().equals("bikes"))
+                .toList();
+        assertThat(findings.setBack().first()).isNotEmpty().containsExactlyInAnyOrderElementsOf(left);
+        assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(left.size());
         assertEmptied(stage);
+    }
+
+    /** The drop ends. The ground then goes back to just after the merge, and the distant home to before its cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noPatchedItemComesBackUnnamedIfARecoveryGoesBackToAMerge(boolean homeHasLostPatches) {
+        Stage stage = withHeldUpDrop();
+        List<Machine> machines = stage.cluster.machines;
+        List<DiskImage> copies = new ArrayList<>();
+        mergeHalfErasedGround(stage, () -> {
+            copies.add(machines.get(5).drive.image.copy());
+            patchAll(stage);
+            if (!homeHasLostPatches) {
+                stage.world.runFor(2 * World.SECONDS);
+                copies.set(0, machines.get(5).drive.image.copy());
+            }
+        });
+        copies.add(machines.get(8).drive.image.copy());
+        withoutPlanner(stage);
+        assertEmptied(stage);
+
+        List<Machine> lost = machines.subList(3, 9);
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        machines.get(5).restore(copies.getFirst());
+        machines.get(8).restore(copies.getLast());
+        lost.forEach(Machine::start);
+        loseSteps(stage, _ -> false);
+        Findings findings = new Operator(stage.cluster).recover();
+
+        if (homeHasLostPatches) {
+            assertThatAllWhichStayAreNamed(stage, findings);
+        } else {
+            assertThat(findings.setBack().first()).isEmpty();
+            assertEmptied(stage);
+        }
     }
 
     private static void upgrade(Stage stage) {

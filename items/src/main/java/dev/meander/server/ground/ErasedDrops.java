@@ -1,5 +1,7 @@
 package dev.meander.server.ground;
 
+import static dev.meander.server.range.state.Erasures.reaches;
+
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
@@ -14,9 +16,7 @@ final class ErasedDrops {
 
     private final List<Cut> latest = new ArrayList<>(0);
 
-    /** These two are read only by 0.4.0. */
     private long others;
-
     private final long othersWhenLost;
 
     ErasedDrops(RangeMeta meta) {
@@ -56,9 +56,5 @@ final class ErasedDrops {
         if (latest.size() > MAX_LAYERS) {
             others = Math.max(others, latest.removeFirst().getDrop().getStamp());
         }
-    }
-
-    private static boolean reaches(Drop one, Drop other) {
-        return one.getLayer().equals(other.getLayer()) && one.getStamp() >= other.getStamp();
     }
 }

@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundState;
+import dev.meander.server.range.state.Erasures;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
@@ -86,7 +87,10 @@ final class TailReplay {
             left.save(changes);
             right.save(changes);
             Span span = Wire.span(command.getMerge());
-            RangeState merged = factory.create(span, RangeState.merged(left.meta(), right.meta()));
+            RangeState merged = factory.create(
+                    span,
+                    Erasures.merged(
+                            left.meta(), new Span(span.start(), border), right.meta(), new Span(border, span.end())));
             merged.takeOver(left, right);
             states.put(start, merged);
         } else if (command.hasSteps() && at(start) instanceof GroundState ground) {

@@ -21,6 +21,7 @@ final class DroppedLayers {
     /** By layer, the version up to which it is deleted. */
     private final Map<String, Long> cuts = new HashMap<>();
 
+    private LostCuts lostCuts = new LostCuts(new RangeMetas());
     private boolean underWay;
 
     /** The revived homes must be held. Also tells them and the ground of the restores that they have missed. */
@@ -33,6 +34,7 @@ final class DroppedLayers {
                         range.getMeta().getCutsList().forEach(this::add);
                         range.getMeta().getErasedList().forEach(this::add);
                     }
+                    lostCuts = new LostCuts(ranges);
                     underWay = ranges.isDropUnderWay();
                     return shareRestores(session, ranges);
                 });
@@ -40,6 +42,11 @@ final class DroppedLayers {
 
     boolean isUnderWay() {
         return underWay;
+    }
+
+    /** Whether nothing tells if a drop has deleted the item. */
+    boolean isInDoubt(ItemName name, List<Evidence> evidence) {
+        return lostCuts.mayCover(name, evidence);
     }
 
     /** A drop of version 2 has a cut for each home, and all of them are above its stamp. */
@@ -75,8 +82,9 @@ final class DroppedLayers {
     List<Evidence> deletions(RecoveryReply page) {
         List<Evidence> deletions = new ArrayList<>();
         for (Evidence each : cuts.isEmpty() ? List.<Evidence>of() : page.getEvidenceList()) {
-            Long cut = cuts.get(ItemName.of(each.getName()).layer());
-            if (cut != null && (each.getVersion() <= cut || each.getKind() == Evidence.Kind.HOME)) {
+            ItemName name = ItemName.of(each.getName());
+            long cut = Math.max(cuts.getOrDefault(name.layer(), 0L), lostCuts.missedUpTo(name));
+            if (cut != 0 && (each.getVersion() <= cut || each.getKind() == Evidence.Kind.HOME)) {
                 deletions.add(Evidence.newBuilder()
                         .setKind(Evidence.Kind.DELETED)
                         .setName(each.getName())

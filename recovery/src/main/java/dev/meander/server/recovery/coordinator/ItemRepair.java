@@ -96,6 +96,12 @@ record ItemRepair(List<Change> departures, @Nullable Place row, Harm harm, long 
         return new ItemRepair(departures, right ? null : row, harm, winner == null ? deleted : winner.getVersion() + 1);
     }
 
+    /** The same steps. If they keep the item, it counts as set back. */
+    ItemRepair mayHaveMissedDelete(List<Evidence> evidence) {
+        boolean stays = row == null ? isListed(evidence) : row.getCell() != HomeRow.NOWHERE;
+        return stays && harm == Harm.NONE ? new ItemRepair(departures, row, Harm.SET_BACK, Long.MAX_VALUE) : this;
+    }
+
     /** Whether the item's home says that it exists. */
     static boolean isListed(List<Evidence> evidence) {
         Evidence home = newest(evidence, Evidence.Kind.HOME);

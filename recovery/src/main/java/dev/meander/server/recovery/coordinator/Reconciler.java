@@ -341,6 +341,9 @@ final class Reconciler {
         some.forEach((name, evidence) -> {
             long mark = markAt.applyAsLong(name.homeKey());
             ItemRepair itemRepair = ItemRepair.of(evidence, mark, revived);
+            if (drops.isInDoubt(name, evidence)) {
+                itemRepair = itemRepair.mayHaveMissedDelete(evidence);
+            }
             if (itemRepair.changesAnything()
                     || (itemRepair.harm() != ItemRepair.Harm.NONE && !isOutlived(evidence, markAt))) {
                 suspects.add(new Suspect(evidence, mark, itemRepair, itemRepair.keptRow(evidence, markAt)));

@@ -7,6 +7,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.ReplicaTable;
+import dev.meander.server.range.state.Erasures;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.store.Persistence;
 import dev.meander.wire.Command;
@@ -88,7 +89,8 @@ public final class SplitMergeApplier {
 
         Replica right = requireNonNull(table.get(left.descriptor().getMerge().getRight()), "the frozen range is gone");
         checkState(right.descriptor().getFrozenInto() == left.id(), "range %s is not frozen", right.id());
-        RangeMeta meta = RangeState.merged(left.state().meta(), right.state().meta());
+        RangeMeta meta =
+                Erasures.merged(left.state().meta(), left.span(), right.state().meta(), right.span());
 
         left.state().save(persistence.changes());
         right.state().save(persistence.changes());
