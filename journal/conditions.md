@@ -54,6 +54,24 @@ A write's condition is logged at the ground, so the home drops the alternatives 
 
 All of this was tried with real 0.4.0 servers, gateway and commands, at each stage of a roll of three servers. `docs/upgrades.md` has the table.
 
+### Both readings before the upgrade
+
+That left `user=12345` missing the text on old servers, and in every write until the upgrade. Only the client can mend both, since the server may be of 0.4.0.
+
+| For a search | Verdict |
+|---|---|
+| One search for each reading, and their union | Keeps the servers' index at work. But k fields take 2^k searches, and an item whose field changes its type between two of them is missed. |
+| Leave the clause out, and test the rows in the client | Chosen. It is one reading at one instant, for any filter. A nearest N goes by widening circles, as after a server has given up. It costs as much as the search without that condition. |
+
+The end that widens a request marks its reply, so that it also holds through a relay.
+
+| For a write | Verdict |
+|---|---|
+| The home asks the ground about each reading | No help while the home's leader is of 0.4.0. |
+| After a conflict the client reads the item, and sends the write again with the readings that the item meets | Chosen (`ConflictCheck`). Each attempt is stricter than the condition, so none is saved wrongly, and a conflict is reported only for a state that was read. |
+
+On three real servers of 0.4.0, their own gateway found one of three items and refused the patch. The new one found all three, and saved it.
+
 ## Cursors
 
 A cursor now starts with a fingerprint of the centre, area, layers and conditions. It is checked when the search runs, since `after` may be called before

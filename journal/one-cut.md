@@ -59,9 +59,27 @@ The simulator's new rule `one cut` fails in 45 of 100 seeds when it is also dema
 
 Beside two connections that deleted one Redis key without a pause, a third got 14 members in during their 300 drops. None failed, but a layer that is dropped all the time is mostly closed.
 
+## A recovery in a drop of version 2
+
+With the new design, the recovery's 300 lines of rules for the old one were cut down to "all up to the drop's stamp is deleted". That silently spared patched items in 11 test cases in which 0.4.0 took them.
+
+No rule can take them all. If a home's copy is from before its cut, a patch before the lost cut and a put after it leave the same disks, and the tests have both.
+
+| Option | Verdict |
+|---|---|
+| Refuse drops until the upgrade | Breaks programs during a roll, and does nothing for a drop that 0.4.0 began. |
+| New leaders close the layer at their cut, so that all on unerased ground is dropped | Unsound if a leader was of 0.4.0 at any time in the drop, and nothing that may be logged at version 2 says so. |
+| Bring back the rules of 0.4.0 | They left cases open too, and silently. One of them deletes a put that followed a lost cut, so long as the drop has not ended. |
+| Move the doubtful items to the file of unsure ones | The drop would be whole, but acknowledged puts would leave a cluster whose ground has them. |
+| Delete what is surely dropped, and keep and list the rest | Chosen (`LostCuts`). |
+
+Surely dropped is all that a home's copy holds, if that copy had not seen the drop. In doubt is an item whose home has no cut, and whose newest row is on ground that has not erased the drop.
+For that a merge must again record the keys that a drop has yet to reach. The first form asked it of any row, and so listed reloaded items whose old rows lay on revived ground.
+
+A damaged copy of a home could still tell of its cuts, and 0.4.0 read them. That is not brought back: those items are listed, where 0.4.0 deleted them.
+
 ## Left
 
-- A cluster at version 2 must drop as 0.4.0 does, so the old steps stay for one release, in `Version2Drops` and its three helpers. The recovery's rules for them are gone, but for "all up to its stamp is deleted". So until the upgrade, a drop that needs a recovery
-  spares patched items in 11 test cases in which 0.4.0 took them.
+- A cluster at version 2 must drop as 0.4.0 does, so the old steps stay for one release, in `Version2Drops` and its three helpers.
 - A drop is no single moment for readers: gets miss an item from its home's cut, and searches from its range's erasure.
 - If every range that knew a cut is set back, or has seen 64 other layers dropped, its items come back as after any delete that no disk has a trace of.
