@@ -3,6 +3,7 @@ package dev.meander.sim;
 import java.io.BufferedOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The simulator's command line. */
@@ -15,8 +16,9 @@ public final class Main {
                                                  so many times slower than this one; with 0, work takes no time
                    grow SERVERS MORE ITEMS SLOWNESS
                                                  the same, while more servers join one that holds the items
-                   surge SEED SERVERS WRITES QUERIES SECONDS
-                                                 ramps a crowd up on slow, busy servers, then fails some of them""";
+                   surge SEED SERVERS WRITES QUERIES SECONDS [TWIST...]
+                                                 ramps a crowd up on busy servers whose packets are dear; the twists are
+                                                 point, even, three, walk, leave, death, faults and one-core""";
 
     private Main() {}
 
@@ -28,9 +30,10 @@ public final class Main {
             System.exit(replay(Long.parseLong(args[1])) ? 0 : 1);
         } else if (command.matches("scale( \\d{1,6}){3}")) {
             Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
-        } else if (command.matches("surge( \\d{1,6}){5}")) {
-            int[] numbers = Stream.of(args).skip(1).mapToInt(Integer::parseInt).toArray();
-            Surge.run(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], System.out);
+        } else if (command.matches("surge( \\d{1,6}){5}( (point|even|three|walk|leave|death|faults|one-core))*")) {
+            int[] numbers = Stream.of(args).skip(1).limit(5).mapToInt(Integer::parseInt).toArray();
+            Surge.Crowd crowd = new Surge.Crowd(numbers[2], numbers[3], numbers[4]);
+            var _ = new Surge(numbers[0], numbers[1], crowd, List.of(args).subList(6, args.length), System.out).run();
         } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {
             Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches("grow( \\d{1,6}){2} \\d{1,12} \\d{1,3}")) {

@@ -27,33 +27,51 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.LongSummaryStatistics;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import dev.meander.sim.world.Processor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * A crowd ramps into one cell of a cluster whose servers are slow and already busy. It shows, second by second, how
- * fast the cell spreads and who suffers meanwhile. Then one of its servers loses power, then the control range's
- * leader, and last a zone is cut off. This is a model of cost and timing: answers are not checked here.
+ * A crowd ramps into one cell of a busy cluster whose packets are dear. It shows, second by second, how the cell
+ * spreads and who suffers meanwhile. A server has one core for its loop, one for searches, and one for the tunnel that
+ * carries its packets. This is a model of cost and timing: answers are not checked here.
  */
 final class Surge {
-    private static final int ITEMS_PER_SERVER = 6000;
+    private static final int ITEMS_PER_SERVER = 15_000;
     private static final int QUERIES_PER_SERVER = 750;
     private static final int WRITES_PER_SERVER = 200;
-
     private static final int CALM_SECONDS = 3;
     // Seconds after the crowd has reached its height.
     private static final int POWER_LOSS = 4;
     private static final int CONTROL_LOSS = 10;
+    private static final int LEAVING = 10;
     private static final int ZONE_CUT = 16;
     private static final int END = 24;
+    /** Long enough for a repair, or for merges. */
+    private static final int LATE_END = 60;
 
+    private static final double WALK_DEGREES_PER_SECOND = 1e-4;
     private static final byte[] VALUE = new byte[130];
+
+    /** It rises to so many writes and queries a second, in so many seconds. */
+    record Crowd(int writes, int queries, int rampSeconds) {}
+
+    /**
+     * @param lastMove in seconds after the crowd reached its height
+     * @param servers those that hold the crowd in the end
+     */
+    record Outcome(long failed, int lastMove, long servers) {}
 
     /** One sort of call. Each counts in the second in which it ends. */
     private final class Flow {
         final Histogram micros = new Histogram(2);
+        final Histogram calmMicros = new Histogram(2);
+        final Histogram surgeMicros = new Histogram(2);
         final Function<SimClient, CompletableFuture<?>> call;
         long failed;
         long failedInAll;
@@ -69,7 +87,10 @@ final class Surge {
                 client.loop.at(due, () -> {
                     var _ = call.apply(client).whenComplete((_, error) -> {
                         micros.recordValue((world.now() - due) / MICROS);
-                        failed += error == null ? 0 : 1;
+                        if (error != null) {
+                            failed++;
+                            reasons.add(String.valueOf(error.getMessage()).replaceAll("\\d+", "N"));
+                        }
                     });
                 });
             }
@@ -79,44 +100,114 @@ final class Surge {
             String text = "%8d %7d".formatted(micros.getValueAtPercentile(99) / 1000, failed);
             failedInAll += failed;
             failed = 0;
+            (second < 0 ? calmMicros : surgeMicros).add(micros);
             micros.reset();
             return text;
+        }
+
+        String summary() {
+            return "%.1f to %.1f"
+                    .formatted(calmMicros.getValueAtPercentile(99) / 1e3, surgeMicros.getValueAtPercentile(99) / 1e3);
         }
     }
 
     private final World world;
     private final SimCluster cluster;
+    private final int servers;
+    private final Crowd crowd;
+    private final List<String> twists;
+    private final PrintStream out;
     private final List<Point> places;
-    private final Town stadium;
-    private final Circle cellCircle;
+    private final Multiset<String> reasons = TreeMultiset.create();
+    /** By the searches of a kilometre at the stadium, with their witnesses. */
+    private final Histogram asked = new Histogram(2);
+
+    private List<Town> stadiums;
+    private int second = -CALM_SECONDS;
+    private int lastMove;
     private String lostZone = "";
 
-    private Surge(long seed, int servers) {
+    Surge(long seed, int servers, Crowd crowd, List<String> twists, PrintStream out) {
+        this.servers = servers;
+        this.crowd = crowd;
+        this.twists = twists;
+        this.out = out;
         world = new World(seed, null);
         // A range is full with 4,000 bikes, or with the whole crowd, which has no values: about the real proportions.
-        Settings settings = new Settings(Map.of(Setting.RANGE_MAX_BYTES.key, "550000"));
+        // Its copy takes as long as that of a real one.
+        Settings settings = new Settings(Map.of(
+                Setting.RANGE_MAX_BYTES.key, "550000",
+                Setting.SNAPSHOT_MB_PER_S.key, "3",
+                Setting.THREADS.key, twists.contains("one-core") ? "1" : "3"));
         cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
-        List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 3000, 0))
+        List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 6000, 0))
                 .limit(servers)
                 .toList();
         places = Stream.generate(() -> world.pick(towns).place())
                 .limit((long) servers * ITEMS_PER_SERVER)
                 .toList();
-        Point centre = towns.getFirst().whole().centre();
-        stadium = new Town(world, centre, 500, 0);
-        cellCircle = new Circle(centre.lat(), centre.lon(), 250);
+        stadiums = towns.stream()
+                .limit(twists.contains("three") ? 3 : 1)
+                .map(town -> stadiumNorthOf(town, 0))
+                .toList();
     }
 
-    /** The surge rises to so many writes and queries a second, in so many seconds. */
-    static void run(long seed, int servers, int writes, int queries, int rampSeconds, PrintStream out) {
-        Surge surge = new Surge(seed, servers);
-        surge.prepare(servers);
-        surge.play(writes, queries, rampSeconds, out);
+    private Town stadiumNorthOf(Town town, double degrees) {
+        Point centre = town.whole().centre();
+        return new Town(world, new Point(centre.lat() + degrees, centre.lon()), 500, 0);
     }
 
-    private void prepare(int servers) {
+    Outcome run() {
+        prepare();
+        Flow calmQueries = new Flow(client -> client.client.search(search(world.pick(places))));
+        Flow calmWrites =
+                new Flow(client -> client.client.write(bikeMove(world.random().nextInt(places.size()))));
+        Flow crowdQueries = new Flow(this::searchInCrowd);
+        Flow crowdWrites = new Flow(client -> client.client.write(fanMove()));
+        List<Flow> flows = List.of(calmQueries, calmWrites, crowdQueries, crowdWrites);
+        out.println("For queries and writes elsewhere, then at the stadium: p99 in ms, and failures.");
+        out.println("second  crowd/s" + "     p99  failed".repeat(flows.size())
+                + "  ranges moves elections  servers leaders  loop: mean max  tunnel: mean max");
+        long movesBefore = moves();
+        int end = Stream.of("walk", "leave", "death").anyMatch(twists::contains) ? LATE_END : END;
+        for (; sinceHeight() < end; second++) {
+            strike();
+            if (twists.contains("walk")) {
+                stadiums = stadiums.stream()
+                        .map(stadium -> stadiumNorthOf(stadium, WALK_DEGREES_PER_SECOND))
+                        .toList();
+            }
+            boolean left = twists.contains("leave") && sinceHeight() >= LEAVING;
+            double strength = left ? 0 : Math.clamp((second + 0.5) / crowd.rampSeconds, 0, 1);
+            calmQueries.offerForOneSecond(servers * QUERIES_PER_SERVER);
+            calmWrites.offerForOneSecond(servers * WRITES_PER_SERVER);
+            crowdQueries.offerForOneSecond(strength * crowd.queries);
+            crowdWrites.offerForOneSecond(strength * crowd.writes);
+            out.printf("%6d %8.0f", second, strength * crowd.writes);
+            String state = runOneSecond();
+            flows.forEach(flow -> out.print(flow.report()));
+            out.println(state);
+        }
+        reasons.forEachEntry((reason, count) -> out.println(count + " times: " + reason));
+        out.printf(
+                "failed %s; p99 from calm to surge %s; servers asked for 1 km, p99: %d; %d moves, the last %d s after the height%n",
+                flows.stream().map(flow -> flow.failedInAll).toList(),
+                flows.stream().map(Flow::summary).toList(),
+                asked.getValueAtPercentile(99),
+                moves() - movesBefore,
+                lastMove);
+        return new Outcome(reasons.size(), lastMove, holders(cell()));
+    }
+
+    private int sinceHeight() {
+        return second - crowd.rampSeconds;
+    }
+
+    private void prepare() {
+        boolean oneCore = twists.contains("one-core");
+        cluster.equip(machine -> machine.computer.hasQueryThread = !oneCore);
         cluster.startServers(servers);
-        for (int i = 0; i < servers; i += 4) {
+        for (int i = 0; i < servers; i += 2) {
             cluster.addClient(options -> options);
         }
         world.runFor(20 * SECONDS);
@@ -130,40 +221,19 @@ final class Surge {
         Lists.partition(items, 10_000).forEach(batch -> await(first.client.batch(batch)));
         world.runFor(35 * SECONDS);
         cluster.network.setWeather(new SimNetwork.Weather(MILLIS, 0, 0));
-        cluster.machines.forEach(machine -> machine.computer.processor.setPrices(130 * MICROS, 8));
-    }
-
-    private void play(int writes, int queries, int rampSeconds, PrintStream out) {
-        int servers = cluster.machines.size();
-        Flow calmQueries = new Flow(client -> client.client.search(search(world.pick(places))));
-        Flow calmWrites =
-                new Flow(client -> client.client.write(bikeMove(world.random().nextInt(places.size()))));
-        Flow crowdQueries = new Flow(client -> client.client.search(search(stadium.place())));
-        Flow crowdWrites = new Flow(client -> client.client.write(
-                put("fans", world.random().nextInt(1 + writes * 5 / 2), stadium.place(), new byte[0])));
-        List<Flow> flows = List.of(calmQueries, calmWrites, crowdQueries, crowdWrites);
-        out.println("For queries and writes elsewhere, then at the stadium: p99 in ms, and failures.");
-        out.println("second  crowd/s" + "     p99  failed".repeat(flows.size())
-                + "  ranges moves elections  servers leaders  busy: mean max full");
-        for (int second = -CALM_SECONDS; second < rampSeconds + END; second++) {
-            strike(second - rampSeconds, out);
-            double strength = Math.clamp((second + 0.5) / rampSeconds, 0, 1);
-            calmQueries.offerForOneSecond(servers * QUERIES_PER_SERVER);
-            calmWrites.offerForOneSecond(servers * WRITES_PER_SERVER);
-            crowdQueries.offerForOneSecond(strength * queries);
-            crowdWrites.offerForOneSecond(strength * writes);
-            out.printf("%6d %8.0f", second, strength * writes);
-            String state = runOneSecond();
-            flows.forEach(flow -> out.print(flow.report()));
-            out.println(state);
+        for (Machine machine : cluster.machines) {
+            Computer computer = machine.computer;
+            computer.processor.setPrices((oneCore ? 130 : 50) * MICROS, oneCore ? 8 : 2);
+            computer.processor.setLogPrice(oneCore ? 0 : 80);
+            computer.queryProcessor.setPrices(50 * MICROS, 2);
+            computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS, oneCore ? 0 : 6);
         }
-        out.println(
-                "failed in all: " + flows.stream().map(flow -> flow.failedInAll).toList());
     }
 
     /** The servers that fail are in the zone that is cut off in the end, so every range keeps a majority. */
-    private void strike(int second, PrintStream out) {
-        if (second == POWER_LOSS) {
+    private void strike() {
+        boolean faults = twists.contains("faults");
+        if ((faults || twists.contains("death")) && sinceHeight() == POWER_LOSS) {
             String zone = controlLeader().zone();
             List<RangeDescriptor> cell = cell();
             cluster.running().stream()
@@ -171,10 +241,10 @@ final class Surge {
                             machine.zone().equals(zone) && !machine.host().leadsControl())
                     .filter(machine -> leadsAny(machine, cell))
                     .findFirst()
-                    .ifPresent(machine -> powerOff(machine, "a leader at the stadium", out));
-        } else if (second == CONTROL_LOSS) {
-            powerOff(controlLeader(), "the control range's leader", out);
-        } else if (second == ZONE_CUT) {
+                    .ifPresent(machine -> powerOff(machine, "a leader at the stadium"));
+        } else if (faults && sinceHeight() == CONTROL_LOSS) {
+            powerOff(controlLeader(), "the control range's leader");
+        } else if (faults && sinceHeight() == ZONE_CUT) {
             List<Computer> zone = cluster.machines.stream()
                     .filter(machine -> machine.zone().equals(lostZone))
                     .map(machine -> machine.computer)
@@ -193,46 +263,64 @@ final class Surge {
                 .orElseThrow();
     }
 
-    private void powerOff(Machine machine, String role, PrintStream out) {
+    private void powerOff(Machine machine, String role) {
         lostZone = machine.zone();
         machine.stop(true);
         out.println(machine + " in zone " + lostZone + ", " + role + ", loses power");
     }
 
     private List<RangeDescriptor> cell() {
+        List<Circle> circles = stadiums.stream()
+                .map(stadium -> stadium.whole().centre())
+                .map(centre -> new Circle(centre.lat(), centre.lon(), 250))
+                .toList();
         return cluster.ranges(Span.GROUND).stream()
-                .filter(range -> cellCircle.meets(Wire.span(range)))
+                .filter(range -> circles.stream().anyMatch(circle -> circle.meets(Wire.span(range))))
                 .toList();
     }
 
+    private long holders(List<RangeDescriptor> ranges) {
+        return ranges.stream()
+                .flatMap(range -> cluster.holders(range).stream())
+                .distinct()
+                .count();
+    }
+
+    private long moves() {
+        return cluster.total("replica_moves") + world.counts().getOrDefault("replica_moves", 0L);
+    }
+
     private String runOneSecond() {
-        IntFunction<Long> spent =
-                index -> cluster.machines.get(index).computer.processor.spentNanos();
-        List<Long> before =
-                IntStream.range(0, cluster.machines.size()).mapToObj(spent).toList();
-        long moves = -cluster.total("replica_moves");
-        long elections = -cluster.total("elections_won");
+        Supplier<String> loops = meter(computer -> computer.processor);
+        Supplier<String> tunnels = meter(computer -> computer.tunnel);
+        long moves = moves();
+        long elections = cluster.total("elections_won");
         world.runFor(SECONDS);
-        List<Long> busy = new ArrayList<>();
-        for (int i = 0; i < before.size(); i++) {
-            busy.add(100 * (spent.apply(i) - before.get(i)) / SECONDS);
-        }
+        lastMove = moves() > moves ? sinceHeight() + 1 : lastMove;
         List<RangeDescriptor> cell = cell();
-        return "  %6d %5d %9d  %7d %7d  %10.0f %3d %4d"
+        return "  %6d %5d %9d  %7d %7d  %14s  %16s"
                 .formatted(
                         cell.size(),
-                        moves + cluster.total("replica_moves"),
-                        elections + cluster.total("elections_won"),
-                        cell.stream()
-                                .flatMap(range -> cluster.holders(range).stream())
-                                .distinct()
-                                .count(),
+                        moves() - moves,
+                        cluster.total("elections_won") - elections,
+                        holders(cell),
                         cluster.machines.stream()
                                 .filter(machine -> leadsAny(machine, cell))
                                 .count(),
-                        busy.stream().mapToLong(Long::longValue).average().orElse(0),
-                        busy.stream().mapToLong(Long::longValue).max().orElse(0),
-                        busy.stream().filter(percent -> percent >= 98).count());
+                        loops.get(),
+                        tunnels.get());
+    }
+
+    /** A second later, it gives the percentage for which that core of the mean and of the busiest server has worked. */
+    private Supplier<String> meter(Function<Computer, Processor> core) {
+        List<Processor> cores = Lists.transform(cluster.machines, machine -> core.apply(machine.computer));
+        long[] before = cores.stream().mapToLong(Processor::spentNanos).toArray();
+        return () -> {
+            LongSummaryStatistics busy = IntStream.range(0, before.length)
+                    .mapToLong(i -> 100 * (cores.get(i).spentNanos() - before[i]) / SECONDS)
+                    .summaryStatistics();
+            return "%.0f %3d".formatted(busy.getAverage(), busy.getMax());
+        };
     }
 
     private static boolean leadsAny(Machine machine, List<RangeDescriptor> ranges) {
@@ -247,6 +335,25 @@ final class Surge {
                 ? Search.circle(centre.lat(), centre.lon(), 5000).nearest(10)
                 : Search.circle(centre.lat(), centre.lon(), world.random().nextDouble(100, 400));
         return search.layers(List.of("bikes"));
+    }
+
+    private CompletableFuture<?> searchInCrowd(SimClient client) {
+        Point centre = world.pick(stadiums).place();
+        return world.chance(0.05)
+                ? client.client
+                        .search(Search.circle(centre.lat(), centre.lon(), 1000).layers(List.of("bikes")))
+                        .thenAccept(answer -> asked.recordValue(answer.serversContacted()))
+                : client.client.search(search(centre));
+    }
+
+    /** A fan keeps to one stadium. */
+    private Write fanMove() {
+        int fan = world.random().nextInt(1 + crowd.writes * 5 / 2);
+        Town stadium = stadiums.get(fan % stadiums.size());
+        Point seat = twists.contains("even")
+                ? places.get(fan % places.size())
+                : twists.contains("point") ? stadium.whole().centre() : stadium.place();
+        return put("fans", fan, seat, new byte[0]);
     }
 
     private Write bikeMove(int bike) {

@@ -11,6 +11,12 @@ public final class Computer {
     private static final long EPOCH_MICROS = 1_800_000_000L * SECONDS / MICROS;
 
     public final Processor processor;
+    /** A second core, through which all its packets pass, as where the network is a tunnel. It is free until it has prices. */
+    public final Processor tunnel;
+    /** A third, for a server that is started with {@link #hasQueryThread}. */
+    public final Processor queryProcessor;
+
+    public boolean hasQueryThread;
     final World world;
     private final String name;
     private double clockRate;
@@ -43,6 +49,8 @@ public final class Computer {
         this.world = world;
         this.name = name;
         this.processor = new Processor(world);
+        this.tunnel = new Processor(world);
+        this.queryProcessor = new Processor(world);
         this.clockRate = 1 + drift * Math.clamp(world.random().nextDouble(-2, 2), -1, 1);
     }
 

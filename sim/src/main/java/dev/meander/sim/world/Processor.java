@@ -1,6 +1,6 @@
 package dev.meander.sim.world;
 
-/** A computer's one core. Work takes no time until messages are given a price, which then stands for all of it. */
+/** One core of a computer. Work takes no time until messages are given a price, which then stands for all of it. */
 public final class Processor {
     /** Messages that pass one link in the same turn share their packets, and so most of the price. */
     private static final int SHARED_PRICE_DIVISOR = 4;

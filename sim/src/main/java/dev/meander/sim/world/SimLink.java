@@ -59,7 +59,9 @@ final class SimLink implements Link {
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
-        loop.computer.processor.charge(bytes.length, sentAt == world.now());
+        loop.processor.charge(bytes.length, sentAt == world.now());
+        loop.computer.tunnel.charge(bytes.length, sentAt == world.now());
+        remote.tunnel.charge(bytes.length, sentAt == world.now());
         sentAt = world.now();
         network.taps.forEach(tap -> tap.sent(loop.computer, remote, message));
         if (peer == null) {
@@ -153,7 +155,10 @@ final class SimLink implements Link {
 
     private void enqueue(@Nullable Message message, int bytes) {
         if (!closed) {
-            long delay = remote.processor.backlogNanos() + network.delay(remote, loop.computer);
+            long delay = (peer == null ? 0 : peer.loop.processor.backlogNanos())
+                    + remote.tunnel.backlogNanos()
+                    + loop.computer.tunnel.backlogNanos()
+                    + network.delay(remote, loop.computer);
             incoming.add(new Packet(world.now() + delay, message, bytes));
             incomingBytes += bytes;
             wake();
@@ -186,7 +191,7 @@ final class SimLink implements Link {
                 // A server that is being timed pays for a copy of its own.
                 handler.received(this, decode(packet.message.toByteArray()));
             } else {
-                loop.computer.processor.charge(packet.bytes, receivedAt == world.now());
+                loop.processor.charge(packet.bytes, receivedAt == world.now());
                 receivedAt = world.now();
                 handler.received(this, packet.message);
             }

@@ -8,6 +8,8 @@ import dev.meander.protocol.Loop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -20,12 +22,15 @@ public final class SimLoop implements Loop {
     private static final int READINGS_PER_DAWDLE = 5;
 
     final Computer computer;
+    final Processor processor;
     private final World world;
     private final RandomGenerator random;
     private final long clockOrigin;
     private final long turnNanos;
     /** What came due during a pause or other work, oldest first. */
     private final Queue<Runnable> overdue = new ArrayDeque<>();
+
+    private final List<SimLoop> threads = new ArrayList<>();
 
     private boolean alive = true;
     private int pauses;
@@ -36,12 +41,24 @@ public final class SimLoop implements Loop {
 
     public SimLoop(Computer computer) {
         this.computer = computer;
+        this.processor = computer.processor;
         this.world = computer.world;
         this.random = world.random().split();
         // Nothing may rest on a monotonic clock's origin, or carry a reading over a restart.
         this.clockOrigin = (world.chance(0.5) ? 0 : world.between(1, 1_000_000 * SECONDS)) - computer.elapsedNanos();
         this.turnNanos = world.between(2 * MICROS, 200 * MICROS);
         computer.started(this);
+    }
+
+    /** A further thread of the process, on a core of its own. */
+    SimLoop(SimLoop process, Processor processor) {
+        this.computer = process.computer;
+        this.processor = processor;
+        this.world = process.world;
+        this.random = world.random().split();
+        this.clockOrigin = process.clockOrigin;
+        this.turnNanos = process.turnNanos;
+        process.threads.add(this);
     }
 
     @Override
@@ -88,18 +105,28 @@ public final class SimLoop implements Loop {
 
     @Override
     public long processorNanos() {
-        return computer.processor.doneNanos();
+        return processor.doneNanos();
     }
 
     @Override
     public DoubleSupplier busyMeter() {
-        long[] last = {world.now(), computer.processor.spentNanos()};
+        long[] last = {world.now(), processor.spentNanos()};
         return () -> {
-            double share = (double) (computer.processor.spentNanos() - last[1]) / Math.max(1, world.now() - last[0]);
+            double share = (double) (processor.spentNanos() - last[1]) / Math.max(1, world.now() - last[0]);
             last[0] = world.now();
-            last[1] = computer.processor.spentNanos();
+            last[1] = processor.spentNanos();
             return Math.min(1, share);
         };
+    }
+
+    @Override
+    public boolean hasReadThreads() {
+        return !threads.isEmpty();
+    }
+
+    @Override
+    public int machineCores() {
+        return computer.hasQueryThread ? 3 : 1;
     }
 
     /** Enough for work to be shared out, though the shares then run in turn. */
@@ -131,7 +158,7 @@ public final class SimLoop implements Loop {
             T result = work.get();
             long spent = computer.metered ? THREADS.getCurrentThreadCpuTime() - before : 0;
             computer.cpuNanos += spent;
-            long takes = world.between(100 * MICROS, 20 * MILLIS) + computer.processor.slowed(spent);
+            long takes = world.between(100 * MICROS, 20 * MILLIS) + processor.slowed(spent);
             at(world.now() + takes, () -> then.accept(result));
         });
     }
@@ -152,7 +179,7 @@ public final class SimLoop implements Loop {
         world.at(time, this, () -> {
             if (pauses > 0 || !overdue.isEmpty()) {
                 overdue.add(task);
-            } else if (computer.processor.backlogNanos() > 0) {
+            } else if (processor.backlogNanos() > 0) {
                 overdue.add(task);
                 catchUpSoon();
             } else {
@@ -167,23 +194,26 @@ public final class SimLoop implements Loop {
 
     public void kill() {
         alive = false;
+        threads.forEach(SimLoop::kill);
         overdue.clear();
     }
 
     /** Pauses nest. */
     public void pause() {
         pauses++;
+        threads.forEach(SimLoop::pause);
     }
 
     public void resume() {
         pauses--;
+        threads.forEach(SimLoop::resume);
         catchUpSoon();
     }
 
     private void catchUpSoon() {
-        world.after(computer.processor.backlogNanos(), () -> {
+        world.after(processor.backlogNanos(), () -> {
             while (pauses == 0 && !overdue.isEmpty()) {
-                if (computer.processor.backlogNanos() > 0) {
+                if (processor.backlogNanos() > 0) {
                     catchUpSoon();
                     return;
                 }
@@ -224,7 +254,7 @@ public final class SimLoop implements Loop {
         long before = THREADS.getCurrentThreadCpuTime();
         task.run();
         long spent = THREADS.getCurrentThreadCpuTime() - before;
-        computer.processor.chargeTask(spent);
+        processor.chargeTask(spent);
         computer.cpuNanos += spent;
         computer.longestNanos = Math.max(computer.longestNanos, spent);
     }

@@ -7,6 +7,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
@@ -15,7 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The wires between computers, and what is wrong with them at the moment. */
 public final class SimNetwork {
@@ -42,7 +45,7 @@ public final class SimNetwork {
 
     private record Path(Computer from, Computer to) {}
 
-    private record Listener(SimLoop loop, Link.Handler handler) {}
+    private record Listener(SimLoop loop, Link.Handler handler, @Nullable Listener forReads) {}
 
     final World world;
     final int bufferBytes;
@@ -72,7 +75,16 @@ public final class SimNetwork {
     public Network attach(SimLoop loop) {
         loop.computer.powered = true;
         unblock();
+        return view(loop, false);
+    }
+
+    private Network view(SimLoop loop, boolean forReads) {
         return new Network() {
+            @Override
+            public Network forReads() {
+                return view(loop, true);
+            }
+
             @Override
             public Link connect(String address, Link.Handler handler) {
                 Computer remote = computers.get(address);
@@ -81,13 +93,21 @@ public final class SimNetwork {
                 }
                 SimLink link = new SimLink(SimNetwork.this, loop, handler, remote, false);
                 long deadline = world.now() + CONNECT_TIMEOUT;
-                world.after(delay(loop.computer, remote), () -> handshake(link, deadline));
+                world.after(delay(loop.computer, remote), () -> handshake(link, forReads, deadline));
                 return link;
             }
 
             @Override
             public void listen(String address, Link.Handler handler) {
-                listeners.put(loop.computer, new Listener(loop, handler));
+                listeners.put(loop.computer, new Listener(loop, handler, null));
+            }
+
+            @Override
+            public void listen(
+                    String address, Link.Handler handler, int readThreads, Function<Loop, Link.Handler> readHandler) {
+                SimLoop thread = loop.computer.hasQueryThread ? new SimLoop(loop, loop.computer.queryProcessor) : null;
+                Listener reads = thread == null ? null : new Listener(thread, readHandler.apply(thread), null);
+                listeners.put(loop.computer, new Listener(loop, handler, reads));
             }
         };
     }
@@ -98,7 +118,7 @@ public final class SimNetwork {
         loop.computer.powered = !powerLoss;
         loop.computer.boots += powerLoss ? 1 : 0;
         listeners.remove(loop.computer);
-        links.stream().filter(link -> link.loop == loop).toList().forEach(SimLink::reset);
+        links.stream().filter(link -> link.loop.computer == loop.computer && !link.loop.alive()).toList().forEach(SimLink::reset);
     }
 
     /** The tap listens until the result is run, which must not be from inside a tap. */
@@ -186,7 +206,7 @@ public final class SimNetwork {
         waiting.forEach(link -> link.pumpAt(world.now() + world.between(100 * MICROS, 200 * MILLIS)));
     }
 
-    private void handshake(SimLink link, long deadline) {
+    private void handshake(SimLink link, boolean forReads, long deadline) {
         Computer local = link.loop.computer;
         Listener listener = listeners.get(link.remote);
         if (link.isClosed() || !link.loop.alive()) {
@@ -195,14 +215,15 @@ public final class SimNetwork {
         }
         if (!passes(local, link.remote) || !passes(link.remote, local)) {
             if (world.now() < deadline) {
-                world.after(SECONDS, () -> handshake(link, deadline));
+                world.after(SECONDS, () -> handshake(link, forReads, deadline));
             } else {
                 link.end("connection timed out");
             }
         } else if (listener == null) {
             link.end("connection refused");
         } else {
-            link.join(new SimLink(this, listener.loop, listener.handler, local, true));
+            Listener taker = forReads && listener.forReads != null ? listener.forReads : listener;
+            link.join(new SimLink(this, taker.loop, taker.handler, local, true));
         }
     }
 }
