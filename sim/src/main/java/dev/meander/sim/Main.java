@@ -31,7 +31,8 @@ public final class Main {
         } else if (command.matches("scale( \\d{1,6}){3}")) {
             Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches("surge( \\d{1,6}){5}( (point|even|three|walk|leave|death|faults|one-core))*")) {
-            int[] numbers = Stream.of(args).skip(1).limit(5).mapToInt(Integer::parseInt).toArray();
+            int[] numbers =
+                    Stream.of(args).skip(1).limit(5).mapToInt(Integer::parseInt).toArray();
             Surge.Crowd crowd = new Surge.Crowd(numbers[2], numbers[3], numbers[4]);
             var _ = new Surge(numbers[0], numbers[1], crowd, List.of(args).subList(6, args.length), System.out).run();
         } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {

@@ -45,7 +45,8 @@ public final class SimNetwork {
 
     private record Path(Computer from, Computer to) {}
 
-    private record Listener(SimLoop loop, Link.Handler handler, @Nullable Listener forReads) {}
+    private record Listener(
+            SimLoop loop, Link.Handler handler, @Nullable Listener forReads) {}
 
     final World world;
     final int bufferBytes;
@@ -118,7 +119,10 @@ public final class SimNetwork {
         loop.computer.powered = !powerLoss;
         loop.computer.boots += powerLoss ? 1 : 0;
         listeners.remove(loop.computer);
-        links.stream().filter(link -> link.loop.computer == loop.computer && !link.loop.alive()).toList().forEach(SimLink::reset);
+        links.stream()
+                .filter(link -> link.loop.computer == loop.computer && !link.loop.alive())
+                .toList()
+                .forEach(SimLink::reset);
     }
 
     /** The tap listens until the result is run, which must not be from inside a tap. */
