@@ -10,6 +10,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.read.DistinctRows;
 import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.SharedMap;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.HashPage;
@@ -136,7 +137,7 @@ class StreamTest {
                         cluster.loop,
                         cluster,
                         List.of("n:1"),
-                        new AtomicLong(),
+                        new SharedMap(),
                         new Stamps(cluster.loop, new AtomicLong())),
                 ClientOptions.of("n:1"),
                 new Scope.Group(new Usage()),

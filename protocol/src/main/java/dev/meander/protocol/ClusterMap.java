@@ -1,6 +1,9 @@
 package dev.meander.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.MapReply;
@@ -8,47 +11,163 @@ import dev.meander.wire.MapRequest;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.Server;
+import dev.meander.wire.WireKey;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one process has heard of the ranges and servers. Hints may come in any order: each key keeps the newest
  * descriptor that ever covered it. Every change gets a position, so others can ask for only what is new.
+ *
+ * <p>Any thread may use it. Looking up a route or a server takes no lock.
  */
 public final class ClusterMap {
-    private static final int PAGE = 2000;
+    /** A request's further wanted keys are ignored. */
+    public static final int MAX_WANTED_KEYS = 32;
 
-    /** The part of a range's span that no newer descriptor is known to cover. */
-    public record Route(Span span, RangeHint hint, long position) {
+    /** About a millisecond of work at each end. */
+    private static final int PAGE = 500;
+
+    /** A search that needs one range often needs the next few. */
+    private static final int ROUTES_PER_WANTED_KEY = 8;
+
+    /** The hints of all other routes are kept encoded, in a quarter of the memory. */
+    private static final int MAX_DECODED = 2048;
+
+    /** The part of a range's span that no newer descriptor is known to cover. Immutable. */
+    public final class Route extends MapLog.Entry {
+        private final Span span;
+        private final long id;
+        private final long generation;
+        private final long leader;
+        private final long term;
+        private volatile @Nullable RangeHint decoded;
+        /** Set before {@link #decoded} is first cleared. */
+        private byte @Nullable [] encoded;
+
+        private Route(Span span, RangeHint hint, long position) {
+            super(position);
+            this.span = span;
+            this.id = hint.getRange().getId();
+            this.generation = hint.getRange().getGeneration();
+            this.leader = hint.getLeader();
+            this.term = hint.getTerm();
+            this.decoded = hint;
+        }
+
+        public Span span() {
+            return span;
+        }
+
+        public long position() {
+            return position;
+        }
+
+        /** Of the range. Like the next two, it never has to decode the hint. */
+        public long id() {
+            return id;
+        }
+
+        public long generation() {
+            return generation;
+        }
+
+        public long leader() {
+            return leader;
+        }
+
         public RangeDescriptor range() {
-            return hint.getRange();
+            return hint().getRange();
+        }
+
+        public RangeHint hint() {
+            RangeHint hint = decoded;
+            if (hint == null) {
+                hint = peek();
+                decoded = hint;
+                cache();
+            }
+            return hint;
+        }
+
+        /** As {@link #hint}, for a pass over many routes, which must not push out those that are in use. */
+        public RangeHint peek() {
+            RangeHint hint = decoded;
+            try {
+                return hint != null ? hint : RangeHint.parseFrom(requireNonNull(encoded));
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void cache() {
+            synchronized (cached) {
+                cached.add(this);
+                if (cached.size() > MAX_DECODED) {
+                    Route oldest = cached.remove();
+                    if (oldest.encoded == null) {
+                        oldest.encoded = oldest.peek().toByteArray();
+                    }
+                    oldest.decoded = null;
+                }
+            }
         }
     }
 
-    private record Listed(Server server, long position) {}
+    private static final class Listed extends MapLog.Entry {
+        final Server server;
+
+        Listed(Server server, long position) {
+            super(position);
+            this.server = server;
+        }
+    }
 
     private final long feed;
-    private final TreeMap<Key, Route> routes = new TreeMap<>();
-    private final Map<Long, Listed> servers = new LinkedHashMap<>();
-    /** Each route's hint and each server, by the position of its last change. */
-    private final TreeMap<Long, Object> changes = new TreeMap<>();
+    private final Consumer<Key> onMiss;
+    private final Queue<Route> cached = new ArrayDeque<>();
+    private final MapLog log = new MapLog();
+    private final Map<Long, Listed> servers = new ConcurrentHashMap<>();
+    /** In the order in which they were first heard of. */
+    private final Set<Long> nodes = new LinkedHashSet<>();
+
+    /** For each node that has been asked about. */
+    private final Map<Long, Set<Route>> routesByNode = new HashMap<>();
+
+    private @Nullable ReplicaCounts replicaCounts;
+    private volatile RouteTree routes = RouteTree.EMPTY;
+    private volatile @Nullable List<Server> serverList;
+    /** Every key before this has a route. */
+    private Key covered = Key.FIRST;
 
     private long position;
-    private int serverCount;
-    private Failover failover = Failover.UNKNOWN;
+    private volatile int serverCount;
+    private volatile Failover failover = Failover.UNKNOWN;
 
     /** {@code feed} is random: it tells this map's positions from any other's. */
     public ClusterMap(long feed) {
+        this(feed, key -> {});
+    }
+
+    /** {@code onMiss} is given each key for which {@link #route} finds nothing, on the thread that asked. */
+    public ClusterMap(long feed, Consumer<Key> onMiss) {
         this.feed = feed;
+        this.onMiss = onMiss;
     }
 
     /** Rises with every change. */
-    public long position() {
+    public synchronized long position() {
         return position;
     }
 
@@ -57,27 +176,46 @@ public final class ClusterMap {
     }
 
     /** A server has this from its settings, and a client from a server. */
-    public void setElectionMs(int electionMs) {
+    public synchronized void setElectionMs(int electionMs) {
         failover = new Failover(electionMs, failover.leaseMs());
     }
 
     public @Nullable Route route(Key key) {
-        Map.Entry<Key, Route> entry = routes.floorEntry(key);
-        return entry != null && entry.getValue().span.contains(key) ? entry.getValue() : null;
+        Route route = routes.containing(key);
+        if (route == null) {
+            onMiss.accept(key);
+        }
+        return route;
     }
 
-    /** The routes that overlap the span, in order; there may be gaps. A view, not to be kept or changed. */
-    public Collection<Route> routes(Span span) {
-        Route first = route(span.start());
-        return routes.subMap(first == null ? span.start() : first.span.start(), span.end())
-                .values();
+    /** The routes that overlap the span at one instant, in order; there may be gaps. */
+    public List<Route> routes(Span span) {
+        return routes(span, Integer.MAX_VALUE);
     }
 
-    /** The first so many of {@link #routes}. The only method that other threads than the map's own may call. */
-    public synchronized List<Route> copyRoutes(Span span, int most) {
-        List<Route> copy = new ArrayList<>();
-        Iterables.limit(routes(span), most).forEach(copy::add);
-        return copy;
+    /** The first so many of them. */
+    public List<Route> routes(Span span, int most) {
+        return routes.overlapping(span, most);
+    }
+
+    /** Those of ranges with a replica on this node. Only the first call for a node scans the map. */
+    public synchronized List<Route> routesOn(long node) {
+        if (!routesByNode.containsKey(node)) {
+            Set<Route> found = new LinkedHashSet<>(routes(Span.ALL));
+            found.removeIf(route -> Wire.replicaOn(route.peek().getRange(), node) == 0);
+            routesByNode.put(node, found);
+        }
+        return List.copyOf(routesByNode.get(node));
+    }
+
+    /** For the thread that changes the map. Only the first call scans it. */
+    public synchronized ReplicaCounts replicaCounts() {
+        if (replicaCounts == null) {
+            ReplicaCounts counts = new ReplicaCounts();
+            routes(Span.ALL).forEach(route -> counts.add(route.peek().getRange(), 1));
+            replicaCounts = counts;
+        }
+        return replicaCounts;
     }
 
     public @Nullable Server server(long node) {
@@ -85,16 +223,24 @@ public final class ClusterMap {
         return listed == null ? null : listed.server;
     }
 
+    /** Immutable, and the very same list until a server changes. */
     public List<Server> servers() {
-        return servers.values().stream().map(Listed::server).toList();
+        List<Server> list = serverList;
+        return list != null ? list : listServers();
+    }
+
+    private synchronized List<Server> listServers() {
+        List<Server> list =
+                nodes.stream().map(this::server).filter(Objects::nonNull).toList();
+        serverList = list;
+        return list;
     }
 
     /** Those that have changed after this position. */
-    public List<Server> serversSince(long since) {
-        return changes.tailMap(since, false).values().stream()
-                .filter(Server.class::isInstance)
-                .map(Server.class::cast)
-                .toList();
+    public synchronized List<Server> serversSince(long since) {
+        List<Server> changed = new ArrayList<>();
+        Iterables.filter(log.after(since), Listed.class).forEach(listed -> changed.add(listed.server));
+        return changed;
     }
 
     /** Without those that are gone. */
@@ -102,23 +248,35 @@ public final class ClusterMap {
         return serverCount;
     }
 
-    public void learn(Server server) {
+    public synchronized void learn(Server server) {
         Listed old = servers.get(server.getId());
-        if (old == null || old.server.getRevision() < server.getRevision()) {
-            if (old != null) {
-                changes.remove(old.position);
-                serverCount -= old.server.getState() == Server.State.GONE ? 0 : 1;
-            }
-            serverCount += server.getState() == Server.State.GONE ? 0 : 1;
-            servers.put(server.getId(), new Listed(server, ++position));
-            changes.put(position, server);
+        if (old != null && old.server.getRevision() >= server.getRevision()) {
+            return;
         }
+        int count = serverCount + (server.getState() == Server.State.GONE ? 0 : 1);
+        Listed listed = new Listed(server, ++position);
+        log.add(listed);
+        nodes.add(server.getId());
+        servers.put(server.getId(), listed);
+        serverList = null;
+        if (old != null) {
+            log.remove(old);
+            count -= old.server.getState() == Server.State.GONE ? 0 : 1;
+        }
+        serverCount = count;
     }
 
     public void learn(RangeHint hint) {
         Span span = Wire.span(hint.getRange());
-        if (!span.isEmpty() && !isKnown(span, hint)) {
+        if (!span.isEmpty() && !isKnown(span, hint.getRange().getGeneration(), hint.getLeader(), hint.getTerm())) {
             learn(span, hint);
+        }
+    }
+
+    /** Takes a route of another map. */
+    public void learn(Route route) {
+        if (!isKnown(route.span, route.generation, route.leader, route.term)) {
+            learn(route.peek());
         }
     }
 
@@ -126,26 +284,25 @@ public final class ClusterMap {
         if (hint.getRange().getLeaseMs() > failover.leaseMs()) {
             failover = new Failover(failover.electionMs(), hint.getRange().getLeaseMs());
         }
+        // Readers see the result, and no step towards it.
+        RouteTree next = routes;
         Key from = span.start();
         RangeHint best = hint;
         List<Span> won = new ArrayList<>();
-        for (Route old : List.copyOf(routes(span))) {
-            long ahead = hint.getRange().getGeneration() - old.range().getGeneration();
-            boolean sameRange = old.range().getId() == hint.getRange().getId();
-            boolean newerLeader = sameRange
-                    && hint.getLeader() != 0
-                    && (hint.getTerm() > old.hint.getTerm() || old.hint.getLeader() == 0);
-            if (ahead > 0) {
+        for (Route old : routes(span)) {
+            boolean sameRange = old.id == hint.getRange().getId();
+            boolean newerLeader = sameRange && hint.getLeader() != 0 && (hint.getTerm() > old.term || old.leader == 0);
+            if (hint.getRange().getGeneration() > old.generation) {
                 if (sameRange && !newerLeader) {
-                    best = withLeaderOf(old.hint, hint);
+                    best = withLeader(hint, old.leader, old.term);
                 }
-                remove(old);
-                add(new Span(old.span.start(), span.start()), old.hint);
-                add(new Span(span.end(), old.span.end()), old.hint);
+                next = remove(next, old);
+                next = add(next, new Span(old.span.start(), span.start()), old.hint());
+                next = add(next, new Span(span.end(), old.span.end()), old.hint());
             } else {
                 if (newerLeader) {
-                    remove(old);
-                    add(old.span, withLeaderOf(hint, old.hint));
+                    next = remove(next, old);
+                    next = add(next, old.span, withLeader(old.hint(), hint.getLeader(), hint.getTerm()));
                 }
                 won.add(new Span(from, old.span.start()));
                 from = old.span.end();
@@ -153,8 +310,9 @@ public final class ClusterMap {
         }
         won.add(new Span(from, span.end()));
         for (Span part : won) {
-            add(part, best);
+            next = add(next, part, best);
         }
+        routes = next;
     }
 
     public void learn(MapReply reply) {
@@ -164,80 +322,115 @@ public final class ClusterMap {
 
     /** Whether every ground and home key has a route. */
     public boolean isWhole() {
-        Key reached = Key.FIRST;
-        for (Route route : routes.values()) {
-            if (route.span.start().equals(reached)) {
-                reached = route.span.end();
-            }
+        return coversUpTo(Key.CONTROL);
+    }
+
+    /** Whether every key before this one has a route. A key never loses its route, so each is looked at once. */
+    public synchronized boolean coversUpTo(Key end) {
+        for (Route route; (route = routes.containing(covered)) != null; ) {
+            covered = route.span.end();
         }
-        return !reached.isBefore(Key.CONTROL);
+        return !covered.isBefore(end);
     }
 
     /** Its routes that have a newer descriptor than the other has for some of their keys. */
     public List<Route> routesAheadOf(ClusterMap other) {
-        return routes.values().stream()
-                .filter(own -> other.routes(own.span).stream()
-                        .anyMatch(theirs ->
-                                own.range().getGeneration() > theirs.range().getGeneration()))
+        return routes(Span.ALL).stream()
+                .filter(own -> other.routes(own.span).stream().anyMatch(theirs -> own.generation > theirs.generation))
                 .toList();
     }
 
     /** Forgets all that it has heard, and takes the other's word. Positions go on rising. */
     public synchronized void replaceWith(ClusterMap other) {
-        routes.clear();
+        nodes.clear();
         servers.clear();
-        changes.clear();
+        serverList = null;
         serverCount = 0;
+        log.clear();
+        routesByNode.clear();
+        replicaCounts = null;
+        covered = Key.FIRST;
         other.servers().forEach(this::learn);
-        other.routes.values().forEach(route -> add(route.span, route.hint));
+        RouteTree next = RouteTree.EMPTY;
+        for (Route route : other.routes(Span.ALL)) {
+            next = add(next, route.span, route.peek());
+        }
+        routes = next;
     }
 
-    public MapReply changesSince(MapRequest request) {
+    public synchronized MapReply changesSince(MapRequest request) {
         MapReply.Builder reply =
                 MapReply.newBuilder().setFeed(feed).setPosition(position).setElectionMs(failover.electionMs());
         if (request.hasOnlyKey()) {
             Route route = route(Wire.key(request.getOnlyKey()));
-            return (route == null ? reply : reply.addRanges(route.hint)).build();
+            return (route == null ? reply : reply.addRanges(route.hint())).build();
         }
         long since = request.getFeed() == feed ? request.getPosition() : 0;
-        for (Map.Entry<Long, Object> change : changes.tailMap(since, false).entrySet()) {
-            if (change.getValue() instanceof Server server) {
-                reply.addServers(server);
+        for (MapLog.Entry entry : log.after(since)) {
+            if (entry instanceof Listed listed) {
+                reply.addServers(listed.server);
             } else {
-                reply.addRanges((RangeHint) change.getValue());
+                reply.addRanges(((Route) entry).peek());
             }
             if (reply.getRangesCount() == PAGE) {
-                return reply.setPosition(change.getKey()).setMore(true).build();
+                reply.setPosition(entry.position).setMore(true);
+                break;
             }
+        }
+        if (reply.getMore()) {
+            addAhead(request, since == 0, reply);
         }
         return reply.build();
     }
 
-    /** The usual case, since each change is heard from several peers. */
-    private boolean isKnown(Span span, RangeHint hint) {
-        Route known = routes.get(span.start());
-        return known != null
-                && known.span.equals(span)
-                && known.range().getGeneration() >= hint.getRange().getGeneration()
-                && (hint.getLeader() == 0 || (known.hint.getLeader() != 0 && known.hint.getTerm() >= hint.getTerm()));
-    }
-
-    private static RangeHint withLeaderOf(RangeHint source, RangeHint hint) {
-        return hint.toBuilder()
-                .setLeader(source.getLeader())
-                .setTerm(source.getTerm())
-                .build();
-    }
-
-    private void add(Span span, RangeHint hint) {
-        if (!span.isEmpty()) {
-            routes.put(span.start(), new Route(span, hint, ++position));
-            changes.put(position, hint);
+    /** What lets a client begin before it has all pages: the servers, and the routes that it waits for. */
+    private void addAhead(MapRequest request, boolean firstPage, MapReply.Builder reply) {
+        if (firstPage) {
+            reply.clearServers().addAllServers(servers());
+        }
+        for (WireKey key : Iterables.limit(request.getWantedList(), MAX_WANTED_KEYS)) {
+            routes(new Span(Wire.key(key), Key.END), ROUTES_PER_WANTED_KEY)
+                    .forEach(route -> reply.addRanges(route.peek()));
         }
     }
 
-    private void remove(Route route) {
-        routes.remove(route.span.start());
-        changes.remove(route.position);
+    /** The usual case, since each change is heard from several peers. */
+    private boolean isKnown(Span span, long generation, long leader, long term) {
+        Route known = routes.containing(span.start());
+        return known != null
+                && known.span.equals(span)
+                && known.generation >= generation
+                && (leader == 0 || (known.leader != 0 && known.term >= term));
+    }
+
+    private static RangeHint withLeader(RangeHint hint, long leader, long term) {
+        return hint.toBuilder().setLeader(leader).setTerm(term).build();
+    }
+
+    private RouteTree add(RouteTree tree, Span span, RangeHint hint) {
+        if (span.isEmpty()) {
+            return tree;
+        }
+        Route route = new Route(span, hint, ++position);
+        route.cache();
+        log.add(route);
+        if (replicaCounts != null) {
+            replicaCounts.add(hint.getRange(), 1);
+        }
+        routesByNode.forEach((node, held) -> {
+            if (Wire.replicaOn(hint.getRange(), node) != 0) {
+                held.add(route);
+            }
+        });
+        return tree.with(route);
+    }
+
+    private RouteTree remove(RouteTree tree, Route route) {
+        log.remove(route);
+        if (replicaCounts != null) {
+            replicaCounts.add(route.range(), -1);
+        }
+        routesByNode.values().forEach(held -> held.remove(route));
+        return tree.without(route);
     }
 }

@@ -9,9 +9,13 @@ import dev.meander.wire.MapRequest;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterMapTest {
@@ -70,6 +74,63 @@ class ClusterMapTest {
 
         assertThat(follower.routes(Span.ALL)).hasSize(5000);
         assertThat(map.changesSince(next).getRangesList()).isEmpty();
+    }
+
+    @Test
+    void aLargeMapAndItsCountsMatchAPlainArrayThroughSplitsAndMerges() {
+        Random random = new Random(1);
+        RangeHint[] newest = new RangeHint[20_000];
+        ClusterMap map = new ClusterMap(1);
+        ReplicaCounts counts = map.replicaCounts();
+        assertThat(map.routesOn(3)).isEmpty();
+        for (int generation = 1; generation <= 60_000; generation++) {
+            int start = random.nextInt(newest.length);
+            int end = Math.min(newest.length, start + 1 + random.nextInt(generation % 5000 == 1 ? 3000 : 3));
+            RangeHint.Builder hint = hint(start, end, generation, 1, 1).toBuilder();
+            hint.getRangeBuilder()
+                    .getMembersBuilder()
+                    .addVoters(Ids.replica(1 + random.nextInt(9), 1))
+                    .addLearners(Ids.replica(10, 1));
+            Arrays.fill(newest, start, end, hint.build());
+            map.learn(hint.build());
+        }
+        ClusterMap follower = new ClusterMap(2);
+        follow(map, follower, MapRequest.getDefaultInstance());
+
+        for (ClusterMap each : List.of(map, follower)) {
+            assertThat(IntStream.range(0, newest.length)
+                            .mapToObj(key -> each.route(new Key(key, 0)))
+                            .map(route -> route == null ? null : route.hint())
+                            .toArray())
+                    .isEqualTo(newest);
+        }
+        List<ClusterMap.Route> all = map.routes(Span.ALL);
+        assertThat(all)
+                .hasSizeGreaterThan(5000)
+                .isSortedAccordingTo(Comparator.comparing(route -> route.span().start()));
+        assertThat(all)
+                .filteredOn(route -> Wire.replicaOn(route.range(), 3) != 0)
+                .hasSize(counts.on(3))
+                .containsExactlyInAnyOrderElementsOf(map.routesOn(3));
+        assertThat(counts.on(10)).isEqualTo(all.size());
+        assertThat(counts.itemVoters()).hasSize(9).doesNotContain(10L);
+    }
+
+    @Test
+    void anotherThreadNeverFindsAGapWhileRangesChange() {
+        ClusterMap map = new ClusterMap(1);
+        map.learn(hint(0, KEYS, 1, 0, 0));
+        CompletableFuture<Void> changes = CompletableFuture.runAsync(() -> {
+            Random random = new Random(1);
+            for (int generation = 2; generation < 100_000; generation++) {
+                int start = random.nextInt(KEYS);
+                map.learn(hint(start, start + 1 + random.nextInt(KEYS - start), generation, 0, 0));
+            }
+        });
+        do {
+            assertThat(generations(map)).doesNotContain(0);
+        } while (!changes.isDone());
+        changes.join();
     }
 
     private static MapRequest follow(ClusterMap source, ClusterMap follower, MapRequest request) {

@@ -1,14 +1,13 @@
 package dev.meander.server;
 
-import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
-import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Server;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -41,17 +40,16 @@ final class CatchUp {
 
     /** An empty disk starts with an empty map, which says nothing of what it is to hold. */
     private boolean lacksNoRange() {
-        return services.map().isWhole()
-                && services.map().routes(Span.ALL).stream()
-                        .noneMatch(route -> isMissing(route) || countsOnOldDisk(route));
+        ClusterMap map = services.map();
+        return map.isWhole()
+                && map.routesOn(services.node()).stream().noneMatch(this::isMissing)
+                && map.servers().stream()
+                        .noneMatch(server ->
+                                isOldDisk(server) && map.replicaCounts().on(server.getId()) > 0);
     }
 
-    private boolean countsOnOldDisk(ClusterMap.Route route) {
-        String name = services.nameOf(services.node());
-        return Wire.replicas(route.range().getMembers()).stream()
-                .map(Ids::nodeOf)
-                .anyMatch(
-                        node -> node != services.node() && services.nameOf(node).equals(name));
+    private boolean isOldDisk(Server server) {
+        return server.getId() != services.node() && server.getName().equals(services.nameOf(services.node()));
     }
 
     private boolean isLevel(Replica replica) {

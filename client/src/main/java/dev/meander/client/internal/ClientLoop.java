@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One thread of a client, with a map and connections of its own. A call stays on the thread that started it. */
+/** One thread of a client, with connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
     /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
     private static final double BEHIND_NANOS = 500_000;
@@ -86,14 +86,6 @@ public final class ClientLoop {
         session.fuse.execute(cluster()::start);
     }
 
-    /** Starts with the servers that another thread knows, since those that the client was given may have gone by now. */
-    void startFrom(ClientLoop other) {
-        session.fuse.execute(() -> {
-            cluster().feed.adopt(other.cluster().feed.contacts());
-            cluster().start();
-        });
-    }
-
     /**
      * Something was thrown on the loop. Every call that has started here fails, and later ones get a new session. It takes
      * no memory, and leaves that work to a task of its own, since the thrower's callers may still be running.
@@ -129,7 +121,6 @@ public final class ClientLoop {
             failStartedCalls();
             HeapReserve.fill();
             Session fresh = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
-            fresh.cluster.feed.adopt(cluster().feed.contacts());
             session = fresh;
             thrown = null;
             fresh.cluster.start();

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The calls that one thread has started, with the map and the links that they share. A throw, such as that of a full
+ * The calls that one thread has started, with the links that they share. A throw, such as that of a full
  * heap, can stop any of these halfway through a change. So after one the session is given up whole.
  */
 final class Session {
@@ -68,8 +68,8 @@ final class Session {
         this.fuse = fuse;
         this.options = options;
         this.usage = usage;
-        usage.cluster.compareAndSet(0, options.cluster());
-        this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.cluster, stamps);
+        usage.map.cluster.compareAndSet(0, options.cluster());
+        this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.map, stamps);
         cluster.peers.transit.watch(() -> usage.pauses.getAsInt());
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(usage);

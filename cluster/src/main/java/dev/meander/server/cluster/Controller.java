@@ -7,11 +7,8 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.Policy;
-import dev.meander.protocol.ClusterMap;
-import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Versions;
-import dev.meander.protocol.Wire;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
@@ -216,15 +213,7 @@ final class Controller {
 
     /** A gap in the map counts as one more, since the range there may be on the server. */
     private int replicasOn(Server server) {
-        int count = 0;
-        Key covered = Key.FIRST;
-        for (ClusterMap.Route route : host.map().routes(Span.ALL)) {
-            covered = route.span().start().equals(covered) ? route.span().end() : covered;
-            for (long replica : Wire.replicas(route.range().getMembers())) {
-                count += Ids.nodeOf(replica) == server.getId() ? 1 : 0;
-            }
-        }
-        return covered.equals(Key.END) ? count : count + 1;
+        return host.map().replicaCounts().on(server.getId()) + (host.map().coversUpTo(Key.END) ? 0 : 1);
     }
 
     /**

@@ -5,9 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import dev.meander.geo.Span;
-import dev.meander.protocol.ClusterMap;
-import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.Server;
@@ -33,7 +30,7 @@ final class Notices {
         reported = servers.stream().filter(Roster.Heard::hasReported).toList();
     }
 
-    static List<Problem> of(List<Roster.Heard> servers, int clusterVersion, ClusterMap map) {
+    static List<Problem> of(List<Roster.Heard> servers, int clusterVersion, Set<Integer> retentionsMs) {
         Notices found = new Notices(servers);
         found.addServers(
                 Roster.Heard::catchingUp,
@@ -51,7 +48,7 @@ final class Notices {
                     "Run `meander upgrade` once you are sure of this release. There is no way back from that."));
         }
         found.addSettings();
-        found.addRetention(map);
+        found.addRetention(retentionsMs);
         found.addSingleZone(servers);
         return found.notices;
     }
@@ -79,7 +76,7 @@ final class Notices {
     }
 
     /** Only once all servers have the same value. */
-    private void addRetention(ClusterMap map) {
+    private void addRetention(Set<Integer> retentionsMs) {
         Setting setting = Setting.RETENTION_MS;
         List<Long> values = reported.stream()
                 .map(server -> server.setup().getSettingsOrDefault(setting.key, setting.byDefault))
@@ -89,8 +86,7 @@ final class Notices {
             return;
         }
         long wanted = values.getFirst();
-        map.routes(Span.ALL).stream()
-                .mapToLong(route -> Wire.retentionMs(route.range()))
+        retentionsMs.stream()
                 .filter(millis -> millis != wanted)
                 .findFirst()
                 .ifPresent(millis -> notices.add(Problems.problem(

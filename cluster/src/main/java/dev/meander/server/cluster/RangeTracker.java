@@ -55,11 +55,24 @@ final class RangeTracker {
         long orderedNanos;
         long divisibleNanos;
 
+        /** Of the route at {@link #position} in the map, which would decode it anew for each round. */
+        RangeDescriptor descriptor = RangeDescriptor.getDefaultInstance();
+
+        long position;
+
         Entry(long nanos) {
             traffic = new TrafficHistory(nanos);
             bornNanos = nanos;
             warmNanos = nanos;
             seenNanos = nanos;
+        }
+
+        RangeDescriptor descriptor(ClusterMap.Route route) {
+            if (position != route.position()) {
+                position = route.position();
+                descriptor = route.peek().getRange();
+            }
+            return descriptor;
         }
 
         void describe(RangeDescriptor range, long nanos) {
@@ -127,8 +140,7 @@ final class RangeTracker {
     /** Of the map as it is now, with loads that may be a moment newer. */
     void view(Consumer<View> then) {
         Survey survey = new Survey();
-        List<ClusterMap.Route> routes = new ArrayList<>(entries.size());
-        host.map().routes(Span.ALL).forEach(routes::add);
+        List<ClusterMap.Route> routes = host.map().routes(Span.ALL);
         Slices.each(host.loop(), routes, RANGES_PER_SLICE, survey::add, () -> then.accept(survey.finish()));
     }
 
@@ -140,15 +152,16 @@ final class RangeTracker {
         int unknown;
 
         void add(ClusterMap.Route route) {
+            long now = host.loop().nanos();
+            Entry entry = entry(route.id(), now);
+            RangeDescriptor range = entry.descriptor(route);
             // Part of a span is left over when one half of a split has been heard of and the other has not.
-            if (!route.span().equals(Wire.span(route.range()))) {
+            if (!route.span().equals(Wire.span(range))) {
                 unknown++;
                 return;
             }
             covered = route.span().start().equals(covered) ? route.span().end() : covered;
-            long now = host.loop().nanos();
-            Entry entry = entry(route.range().getId(), now);
-            ranges.add(state(route.range(), entry, now));
+            ranges.add(state(range, entry, now));
             unknown += entry.leader == 0 && now - entry.bornNanos < firstReportNanos ? 1 : 0;
         }
 

@@ -5,7 +5,6 @@ import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
-import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -34,6 +33,7 @@ final class StatusReport {
     private final Map<Long, String> names = new HashMap<>();
 
     private final Map<Long, ClusterStatus.Node.Builder> nodes = new LinkedHashMap<>();
+    private final Set<Integer> retentionsMs = new HashSet<>();
 
     StatusReport(Policy policy, List<ServerState> servers) {
         this.servers = servers;
@@ -56,9 +56,10 @@ final class StatusReport {
                                 .setState("unknown")));
     }
 
-    void addSetups(List<Roster.Heard> heard, int clusterVersion, ClusterMap map) {
+    /** Once every range has been added. */
+    void addSetups(List<Roster.Heard> heard, int clusterVersion) {
         heard.forEach(server -> describe(server.server().getId(), server.setup(), server.catchingUp()));
-        status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion, map));
+        status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion, retentionsMs));
     }
 
     private void describe(long node, Setup setup, boolean catchingUp) {
@@ -96,10 +97,10 @@ final class StatusReport {
         RangeLoad idle = RangeLoad.getDefaultInstance();
         Set<Long> seen = new HashSet<>();
         List<RangeState> ranges = host.map().routes(Span.ALL).stream()
-                .filter(route -> seen.add(route.range().getId()))
+                .filter(route -> seen.add(route.id()))
                 .map(route -> new RangeState(
-                        route.range(),
-                        route.hint().getLeader(),
+                        route.peek().getRange(),
+                        route.leader(),
                         idle,
                         Traffic.NONE,
                         Traffic.NONE,
@@ -168,6 +169,7 @@ final class StatusReport {
         RangeDescriptor range = state.range();
         RangeLoad load = state.load();
         RangeKind kind = RangeKind.of(range);
+        retentionsMs.add(Wire.retentionMs(range));
         ClusterStatus.Range.Builder line = ClusterStatus.Range.newBuilder()
                 .setId(range.getId())
                 .setKind(kind.name().toLowerCase(Locale.ROOT))

@@ -69,7 +69,7 @@ final class Statuses {
         heardNanos = host.loop().nanos() - quietMillis * Timing.MILLI;
         boolean planned = settled.getAsBoolean();
         StatusReport report = new StatusReport(policy, servers);
-        report.addSetups(roster.lastHeard(), host.version().current(), host.map());
+        List<Roster.Heard> heard = roster.lastHeard();
         Problems problems = new Problems(policy, servers, roster.detours(), roster.unconfirmed());
         Multiset<Long> quarantined = roster.rangesIn(DiskState::getQuarantinedList);
         Multiset<Long> sealed = roster.rangesIn(DiskState::getSealedList);
@@ -85,7 +85,10 @@ final class Statuses {
                                 quarantined.count(range.range().getId()),
                                 sealed.contains(range.range().getId()),
                                 silenceNanos)),
-                () -> publish(report.current(problems, view.tiled(), planned, silenceNanos))));
+                () -> {
+                    report.addSetups(heard, host.version().current());
+                    publish(report.current(problems, view.tiled(), planned, silenceNanos));
+                }));
     }
 
     private void publish(ClusterStatus fresh) {

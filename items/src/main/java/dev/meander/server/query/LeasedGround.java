@@ -185,7 +185,7 @@ final class LeasedGround implements Ground {
             if (!area.meets(span)) {
                 continue;
             }
-            for (ClusterMap.Route route : map.copyRoutes(span, MAX_HINTS)) {
+            for (ClusterMap.Route route : map.routes(span, MAX_HINTS)) {
                 if (reply.getHintsCount() == MAX_HINTS) {
                     return;
                 }

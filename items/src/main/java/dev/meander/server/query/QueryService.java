@@ -389,7 +389,7 @@ public final class QueryService {
     private Failure notHere(Key key) {
         String why = requireNonNullElse(help.whyUnleased(replicas.owning(key)), "the range is not on this server");
         Failure.Builder failure = Wire.failure(Failure.Code.MISROUTED, why).toBuilder();
-        services.map().copyRoutes(new Span(key, Key.END), 1).forEach(route -> failure.addHints(route.hint()));
+        services.map().routes(new Span(key, Key.END), 1).forEach(route -> failure.addHints(route.hint()));
         return failure.build();
     }
 }

@@ -1,22 +1,23 @@
 package dev.meander.server.lease;
 
+import com.google.common.collect.Sets;
 import dev.meander.geo.Key;
-import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.ReplicaCounts;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.Member;
 import dev.meander.wire.Members;
 import dev.meander.wire.Presence;
 import dev.meander.wire.Server;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops servers that a recovery may have given up while they were cut off together. Two of them are a majority of their
@@ -47,8 +48,12 @@ public final class MembershipLease {
 
     private static final long NEVER = Long.MIN_VALUE / 2;
 
+    /** All that the holders follow from. Few changes of the map change it. */
+    private record Counted(List<Server> servers, Set<Long> itemVoters, Set<Long> controlVoters) {}
+
     private final long self;
     private final ClusterMap map;
+    private final ReplicaCounts replicaCounts;
     private final long termNanos;
     private final LastSeenTimes lastSeenTimes;
     private final Map<Long, Long> heardNanos = new HashMap<>();
@@ -62,12 +67,17 @@ public final class MembershipLease {
      */
     private long quorumNanos = NEVER;
 
+    /** No quorum has heard this server since then. Without one, every range and every batch asks again. */
+    private long missedNanos = Long.MAX_VALUE;
+
     private ClusterQuorum holders = new ClusterQuorum(Map.of());
     private long countedAt = -1;
+    private @Nullable Counted counted;
 
     public MembershipLease(long self, ClusterMap map, long termNanos) {
         this.self = self;
         this.map = map;
+        this.replicaCounts = map.replicaCounts();
         this.termNanos = termNanos;
         this.lastSeenTimes = new LastSeenTimes(self, map, WHOLE_WRITE_TERMS * termNanos);
     }
@@ -75,14 +85,22 @@ public final class MembershipLease {
     public void heardBy(long node, long sentNanos) {
         if (node != self) {
             contactNanos.merge(node, sentNanos, Math::max);
-            heardNanos.merge(node, sentNanos, Math::max);
+            noteHeard(node, sentNanos);
         }
     }
 
     /** Takes the answer to a question that was sent at this moment. */
     public void heard(Presence presence, long sentNanos) {
-        lastSeenTimes.hear(presence, sentNanos).forEach((node, nanos) -> heardNanos.merge(node, nanos, Math::max));
-        heardNanos.remove(self);
+        lastSeenTimes.hear(presence, sentNanos).forEach(this::noteHeard);
+    }
+
+    private void noteHeard(long node, long nanos) {
+        if (!hasHeardSince(node, nanos)) {
+            if (nanos > missedNanos && !hasHeardSince(node, missedNanos)) {
+                missedNanos = Long.MAX_VALUE;
+            }
+            heardNanos.put(node, nanos);
+        }
     }
 
     public Presence presence(long nowNanos) {
@@ -152,8 +170,15 @@ public final class MembershipLease {
     }
 
     private boolean countsQuorumSince(long nanos) {
-        return map.serverCount() <= SMALL_CLUSTER
-                || countHolders().isMetBy(node -> hasHeardSince(node, nanos), zoneOf(self));
+        if (map.serverCount() <= SMALL_CLUSTER) {
+            return true;
+        }
+        ClusterQuorum quorum = countHolders();
+        boolean met = nanos < missedNanos && quorum.isMetBy(node -> hasHeardSince(node, nanos), zoneOf(self));
+        if (!met) {
+            missedNanos = Math.min(missedNanos, nanos);
+        }
+        return met;
     }
 
     /** The servers that hold replicas, as they were last counted, which is at most half a term ago. */
@@ -175,25 +200,26 @@ public final class MembershipLease {
      * that list is saved, so after a start any server on it may hold a range that this one has yet to hear of.
      */
     private ClusterQuorum countHolders() {
-        if (countedAt != map.position()) {
-            countedAt = map.position();
-            Set<Long> nodes = new HashSet<>();
-            Set<Long> controlOnly = new HashSet<>();
-            if (map.isWhole() && map.route(Key.CONTROL) != null) {
-                for (ClusterMap.Route route : map.routes(Span.ALL)) {
-                    voters(route.range().getMembers())
-                            .forEach((route.span().contains(Key.CONTROL) ? controlOnly : nodes)::add);
-                }
-                controlOnly.removeAll(nodes);
-                nodes.addAll(controlOnly);
-            } else {
-                map.servers().forEach(server -> nodes.add(server.getId()));
-            }
+        if (countedAt == map.position()) {
+            return holders;
+        }
+        countedAt = map.position();
+        ClusterMap.Route control = map.route(Key.CONTROL);
+        Counted now = map.isWhole() && control != null
+                ? new Counted(
+                        map.servers(),
+                        Set.copyOf(replicaCounts.itemVoters()),
+                        voters(control.range().getMembers()).collect(Collectors.toSet()))
+                : new Counted(
+                        map.servers(), map.servers().stream().map(Server::getId).collect(Collectors.toSet()), Set.of());
+        if (!now.equals(counted)) {
+            counted = now;
+            missedNanos = Long.MAX_VALUE;
             holders = new ClusterQuorum(
-                    nodes.stream()
+                    Sets.union(now.itemVoters, now.controlVoters).stream()
                             .filter(node -> !isGone(node) && !hasState(node, Server.State.REPLACED))
                             .collect(Collectors.toMap(node -> node, this::zoneOf)),
-                    controlOnly);
+                    Sets.difference(now.controlVoters, now.itemVoters));
         }
         return holders;
     }

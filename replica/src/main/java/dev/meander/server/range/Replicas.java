@@ -658,15 +658,15 @@ public final class Replicas {
                 ClusterMap.Route route = services.map().route(replica.span().start());
                 if (confirmed()
                         || route == null
-                        || route.range().getGeneration() <= replica.descriptor().getGeneration()) {
+                        || route.generation() <= replica.descriptor().getGeneration()) {
                     groups.add(replica.descriptor().getMembers());
                     groups.add(replica.raft().members());
                 }
             }
             if (!confirmed()) {
                 // The ranges may have changed while this server was down, and an old copy may lack some altogether.
-                services.map().routes(Span.ALL).stream()
-                        .filter(route -> Wire.replicaOn(route.range(), services.node()) != 0)
+                services.map()
+                        .routesOn(services.node())
                         .forEach(route -> groups.add(route.range().getMembers()));
             }
             return DiskPeers.of(services.node(), groups, services.map());

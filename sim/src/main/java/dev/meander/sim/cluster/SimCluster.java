@@ -134,7 +134,7 @@ public final class SimCluster {
     ClusterMap everKnown() {
         running().stream()
                 .flatMap(machine -> machine.host().map().routes(Span.ALL).stream())
-                .forEach(route -> everKnown.learn(route.hint()));
+                .forEach(everKnown::learn);
         return everKnown;
     }
 

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.call;
 
 import dev.meander.client.ClientStage;
+import dev.meander.client.internal.routing.SharedMap;
 import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
@@ -9,12 +10,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 
-/** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its cluster, and its doubts. */
+/** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its map, and its doubts. */
 public final class Usage {
     public static final long MAX_WRITE_BYTES = 256L << 20;
 
-    /** Its id: 0 until a thread has found it out, and then the same for good. */
-    public final AtomicLong cluster = new AtomicLong();
+    public final SharedMap map = new SharedMap();
 
     /** No write that has ended in doubt has a higher stamp. */
     public final AtomicLong highestDoubt = new AtomicLong();

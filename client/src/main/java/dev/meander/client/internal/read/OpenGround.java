@@ -130,10 +130,12 @@ final class OpenGround {
         return new Division(pieces, unmapped, !unmapped);
     }
 
+    /** Another thread may just have learned the route at {@code from}, which does not count. */
     private static Key nextMapped(ClusterMap map, Key from, Key end) {
-        for (Route route : map.routes(new Span(from, end))) {
-            return route.span().start();
-        }
-        return end;
+        return map.routes(new Span(from, end), 2).stream()
+                .map(route -> route.span().start())
+                .filter(from::isBefore)
+                .findFirst()
+                .orElse(end);
     }
 }

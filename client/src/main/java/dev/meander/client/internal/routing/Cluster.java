@@ -14,15 +14,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster as one client sees it: everything that its calls share. */
+/** The cluster as one thread of a client sees it: everything that its calls share. */
 public final class Cluster {
     public final Loop loop;
     public final Calls calls;
-    public final ClusterMap map = new ClusterMap(0);
+    /** Other threads of the client change it too. */
+    public final ClusterMap map;
+
     public final Alarms alarms;
     public final Peers peers;
     public final Witnesses witnesses;
@@ -33,18 +34,18 @@ public final class Cluster {
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
 
-    /** {@code id} is shared by the client's threads, and 0 while none knows the cluster. */
-    public Cluster(Loop loop, Network network, List<String> seeds, AtomicLong id, Stamps stamps) {
+    public Cluster(Loop loop, Network network, List<String> seeds, SharedMap shared, Stamps stamps) {
         this.loop = loop;
+        map = shared.map;
         calls = new Calls(loop, network);
         alarms = new Alarms(loop);
         hedgeDelay = new HedgeDelay(loop);
         outages = new Outages(loop, map);
         throttle = new Throttle(loop);
-        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), hedgeDelay, stamps);
+        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), map, hedgeDelay, stamps);
         witnesses = new Witnesses(loop, peers, alarms);
         replicas = new Replicas(loop, peers);
-        feed = new MapFeed(loop, calls, map, peers, seeds, id);
+        feed = new MapFeed(loop, calls, shared, seeds);
     }
 
     public void start() {

@@ -1,9 +1,11 @@
 package dev.meander.client.internal.routing;
 
+import dev.meander.client.internal.routing.SharedMap.Cursor;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Canvass;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.MapRequest;
@@ -11,7 +13,6 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps the map current, off the path of every call. It stays with one source, because only that server can say what is
  * new since the last time; a change of source costs the whole map. Every server that it has asked tells it at once of
  * changes among the servers.
+ *
+ * <p>Each of a client's threads has one, and asks from the cursor that they share. Of two that ask at once, the first to be
+ * answered moves the cursor and asks for any further pages. So no thread depends on another.
  */
 public final class MapFeed {
     private static final long POLL_NANOS = 2_000_000_000L;
@@ -32,26 +36,17 @@ public final class MapFeed {
     /** In a larger cluster the few seeds would carry the polls of every client. */
     private static final int MAX_SERVERS_FOR_SEED = 32;
 
-    /**
-     * What another thread of the client needs to get a map of its own.
-     *
-     * @param current the one among the sources that answered last, or -1
-     */
-    public record Contacts(List<String> sources, int current) {}
-
     private final Loop loop;
     private final Calls calls;
     private final ClusterMap map;
-    private final Peers peers;
+    private final SharedMap shared;
     private final RestoreDetector restores;
     private final List<String> seeds;
-    /** Shared by the client's threads. No call is made before it is known. */
-    private final AtomicLong cluster;
 
     private List<String> sources;
     private int source;
-    private volatile Contacts contacts;
-    private MapRequest next = MapRequest.getDefaultInstance();
+    /** As this thread last saw or set it. */
+    private @Nullable Cursor cursor;
 
     private boolean busy;
     private boolean wanted;
@@ -61,20 +56,18 @@ public final class MapFeed {
     private int failures;
     private @Nullable Failure failure;
 
-    MapFeed(Loop loop, Calls calls, ClusterMap map, Peers peers, List<String> seeds, AtomicLong cluster) {
+    MapFeed(Loop loop, Calls calls, SharedMap shared, List<String> seeds) {
         this.loop = loop;
         this.calls = calls;
-        this.map = map;
-        this.peers = peers;
-        this.restores = new RestoreDetector(loop, calls, map, () -> serversChanged(map.servers(), source()));
+        this.shared = shared;
+        this.map = shared.map;
+        this.restores = new RestoreDetector(loop, calls, shared, this::serversChanged);
         this.seeds = seeds;
         this.sources = seeds;
-        this.cluster = cluster;
-        this.contacts = new Contacts(seeds, -1);
     }
 
     void start() {
-        source = contacts.current < 0 ? loop.random().nextInt(seeds.size()) : contacts.current;
+        source = loop.random().nextInt(seeds.size());
         newsNanos = loop.nanos();
         calls.onNews(this::heard);
         ask();
@@ -83,17 +76,6 @@ public final class MapFeed {
 
     void close() {
         closed = true;
-    }
-
-    /** From any thread. */
-    public Contacts contacts() {
-        return contacts;
-    }
-
-    /** Before {@link #start}. */
-    public void adopt(Contacts known) {
-        contacts = known;
-        sources = known.sources;
     }
 
     /** Asks soon, because the map looks stale. */
@@ -161,16 +143,41 @@ public final class MapFeed {
         busy = true;
         wanted = false;
         askedNanos = loop.nanos();
-        calls.setCluster(cluster.get());
+        calls.setCluster(shared.cluster.get());
         if (!knowsCluster()) {
             Canvass.run(loop, calls, seeds, Canvass.SAMPLE, this::canvassed);
             return;
         }
+        Cursor seen = cursor;
+        Cursor from = catchUp();
+        if (from != null && from.more() && !from.equals(seen)) {
+            // Another thread is fetching page after page.
+            busy = false;
+            return;
+        }
+        MapRequest.Builder request = from == null ? MapRequest.newBuilder() : from.next().toBuilder();
+        if (from != null && from.version() >= Protocol.SINCE_0_5) {
+            request.addAllWanted(shared.takeMissed());
+        }
         String address = source();
-        calls.call(address, Message.newBuilder().setMap(next), TIMEOUT_NANOS, reply -> received(address, reply));
+        calls.call(
+                address, Message.newBuilder().setMap(request), TIMEOUT_NANOS, reply -> received(address, from, reply));
+    }
+
+    /** Goes over to the source from which another thread has had news. */
+    private @Nullable Cursor catchUp() {
+        Cursor latest = shared.cursor;
+        if (latest != null && !latest.equals(cursor)) {
+            cursor = latest;
+            sources = latest.sources();
+            source = latest.source();
+            newsNanos = loop.nanos();
+        }
+        return latest;
     }
 
     private void canvassed(Canvass.Result result) {
+        AtomicLong cluster = shared.cluster;
         if (result.cluster() != 0 && !result.doubtful()) {
             cluster.compareAndSet(0, result.cluster());
         }
@@ -191,7 +198,7 @@ public final class MapFeed {
         ask();
     }
 
-    private void received(String address, Message reply) {
+    private void received(String address, @Nullable Cursor from, Message reply) {
         busy = false;
         if (!reply.hasMapReply()) {
             failure = Peers.failureOf(reply);
@@ -207,10 +214,8 @@ public final class MapFeed {
         }
         failure = null;
         failures = 0;
-        learn(address, reply.getMapReply());
-        restores.learn(reply);
-        contacts = new Contacts(sources, source);
-        if (reply.getMapReply().getMore()) {
+        learn(reply.getMapReply());
+        if (advance(address, from, reply) && reply.getMapReply().getMore()) {
             ask();
         } else if (wanted) {
             if (loop.nanos() - newsNanos > BARREN_NANOS) {
@@ -220,37 +225,69 @@ public final class MapFeed {
         }
     }
 
-    private void learn(String address, MapReply reply) {
+    private void learn(MapReply reply) {
         long before = map.position();
-        if (reply.getFeed() != next.getFeed() && before != 0) {
-            restores.sourceChanged();
-        }
         map.learn(reply);
-        next = MapRequest.newBuilder()
-                .setFeed(reply.getFeed())
-                .setPosition(reply.getPosition())
-                .build();
         map.setElectionMs(reply.getElectionMs());
         if (map.position() != before) {
             newsNanos = loop.nanos();
         }
-        if (reply.getServersCount() > 0) {
-            serversChanged(reply.getServersList(), address);
+    }
+
+    /** Moves the cursor past this reply. False if another thread has moved it meanwhile. */
+    private boolean advance(String address, @Nullable Cursor from, Message message) {
+        MapReply reply = message.getMapReply();
+        synchronized (shared) {
+            Cursor latest = shared.cursor;
+            if (latest != null && (from == null || !latest.next().equals(from.next()))) {
+                return false;
+            }
+            if (from != null && reply.getFeed() != from.next().getFeed()) {
+                restores.sourceChanged();
+            }
+            if (reply.getServersCount() > 0) {
+                listSources(address);
+            }
+            // Another server may turn out to be down, so calls get their routes from this one first.
+            if (sources.size() > MAX_SERVERS_FOR_SEED
+                    && sources.size() > seeds.size()
+                    && seeds.contains(address)
+                    && !shared.hasMissed()) {
+                source = loop.random().nextInt(seeds.size(), sources.size());
+            }
+            publish(
+                    MapRequest.newBuilder()
+                            .setFeed(reply.getFeed())
+                            .setPosition(reply.getPosition())
+                            .build(),
+                    reply.getMore(),
+                    message.getVersion());
+            restores.learn(message);
+            return true;
         }
+    }
+
+    private void publish(MapRequest next, boolean more, int version) {
+        cursor = new Cursor(sources, source, next, more, version);
+        shared.cursor = cursor;
     }
 
     private void heard(Message news) {
         List<Server> changed = news.getMapReply().getServersList();
         if (!changed.isEmpty()) {
             changed.forEach(map::learn);
-            serversChanged(changed, source());
-            contacts = new Contacts(sources, source);
+            serversChanged();
         }
     }
 
-    private void serversChanged(List<Server> changed, String current) {
-        changed.forEach(server -> peers.learn(Objects.requireNonNull(map.server(server.getId()))));
-        listSources(current);
+    private void serversChanged() {
+        synchronized (shared) {
+            Cursor latest = catchUp();
+            listSources(source());
+            if (latest != null) {
+                publish(latest.next(), latest.more(), latest.version());
+            }
+        }
     }
 
     private void listSources(String current) {
@@ -261,7 +298,6 @@ public final class MapFeed {
             }
         }
         sources = all;
-        boolean spread = all.size() > MAX_SERVERS_FOR_SEED && seeds.contains(current);
-        source = spread || !all.contains(current) ? loop.random().nextInt(all.size()) : all.indexOf(current);
+        source = all.contains(current) ? all.indexOf(current) : loop.random().nextInt(all.size());
     }
 }

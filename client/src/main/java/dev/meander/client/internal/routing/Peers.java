@@ -1,6 +1,7 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
@@ -43,14 +44,19 @@ public final class Peers {
     private final Calls reads;
 
     private final HedgeDelay hedgeDelay;
+    private final ClusterMap map;
     private final Map<Long, Peer> byNode = new HashMap<>();
+    /** The map's servers, as {@link #byNode} has them. */
+    private List<Server> listed = List.of();
+
     private @Nullable Peer lastHeard;
 
     private final ReadWindow window = new ReadWindow();
     private volatile boolean busyLink;
     private long busyUntilNanos;
 
-    Peers(Loop loop, Calls calls, Calls reads, HedgeDelay hedgeDelay, Stamps stamps) {
+    Peers(Loop loop, Calls calls, Calls reads, ClusterMap map, HedgeDelay hedgeDelay, Stamps stamps) {
+        this.map = map;
         this.loop = loop;
         this.stamps = stamps;
         this.transit = new TransitLimits(loop);
@@ -163,7 +169,7 @@ public final class Peers {
     }
 
     Stream<Peer> all() {
-        return byNode.values().stream();
+        return byNode().values().stream();
     }
 
     /** Called while a slow {@link #call} is in flight, to tell a server that is at work from one that has frozen. */
@@ -187,7 +193,7 @@ public final class Peers {
     /** Null if the map does not know the server, or it has gone for good. */
     @Nullable
     Peer ofReplica(long replica) {
-        return byNode.get(Ids.nodeOf(replica));
+        return byNode().get(Ids.nodeOf(replica));
     }
 
     /** For a message: it is down, or its link for reads has closed since it was last asked. */
@@ -217,7 +223,17 @@ public final class Peers {
         reads.close();
     }
 
-    void learn(Server server) {
+    @SuppressWarnings("ReferenceEquality") // the map keeps its list until a server changes
+    private Map<Long, Peer> byNode() {
+        List<Server> servers = map.servers();
+        if (servers != listed) {
+            servers.forEach(this::learn);
+            listed = servers;
+        }
+        return byNode;
+    }
+
+    private void learn(Server server) {
         if (server.getState() == Server.State.GONE) {
             byNode.remove(server.getId());
         } else {

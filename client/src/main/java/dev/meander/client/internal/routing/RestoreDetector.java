@@ -34,29 +34,28 @@ final class RestoreDetector {
 
     private final Loop loop;
     private final Calls calls;
+    private final SharedMap shared;
     private final ClusterMap map;
     private final Runnable onReplaced;
 
-    /** All that the source has said, for as long as that may be behind the client's map. */
-    private @Nullable ClusterMap told;
-
     private boolean asking;
 
-    RestoreDetector(Loop loop, Calls calls, ClusterMap map, Runnable onReplaced) {
+    RestoreDetector(Loop loop, Calls calls, SharedMap shared, Runnable onReplaced) {
         this.loop = loop;
         this.calls = calls;
-        this.map = map;
+        this.shared = shared;
+        this.map = shared.map;
         this.onReplaced = onReplaced;
     }
 
     /** The next reply begins the map of another source. */
     void sourceChanged() {
-        told = new ClusterMap(0);
+        shared.told = new ClusterMap(0);
     }
 
-    /** Takes each reply of the source, after the client's map has. */
+    /** Takes each reply of the source, after the client's map has, and under the shared map's lock. */
     void learn(Message reply) {
-        ClusterMap theirs = told;
+        ClusterMap theirs = shared.told;
         if (theirs == null) {
             return;
         }
@@ -66,7 +65,7 @@ final class RestoreDetector {
         }
         List<Route> ahead = map.routesAheadOf(theirs);
         if (ahead.isEmpty()) {
-            told = null;
+            shared.told = null;
         } else if (reply.getVersion() < Protocol.SINCE_0_5) {
             // A server of 0.4.0 cannot be asked for one key.
             replaceWith(theirs);
@@ -76,7 +75,6 @@ final class RestoreDetector {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // the very same source
     private void askVoters(Route route, ClusterMap theirs) {
         List<Server> voters = route.range().getMembers().getVotersList().stream()
                 .map(replica -> map.server(Ids.nodeOf(replica)))
@@ -94,7 +92,7 @@ final class RestoreDetector {
                 long lacking = answers.stream().filter(Answer.LACKS_IT::equals).count();
                 boolean undone = !answers.contains(Answer.HAS_IT)
                         && 2 * lacking > route.range().getMembers().getVotersCount();
-                if (!asking && undone && told == theirs) {
+                if (!asking && undone) {
                     replaceWith(theirs);
                 }
             });
@@ -112,9 +110,14 @@ final class RestoreDetector {
         return has ? Answer.HAS_IT : Answer.LACKS_IT;
     }
 
+    @SuppressWarnings("ReferenceEquality") // the very same source
     private void replaceWith(ClusterMap theirs) {
-        told = null;
-        map.replaceWith(theirs);
-        onReplaced.run();
+        synchronized (shared) {
+            if (shared.told == theirs) {
+                shared.told = null;
+                map.replaceWith(theirs);
+                onReplaced.run();
+            }
+        }
     }
 }

@@ -78,8 +78,8 @@ public final class ReplicaTable {
     public boolean isSuperseded(RangeDescriptor range, long replica) {
         ClusterMap.Route route = services.map().route(Wire.span(range).start());
         return route != null
-                && route.range().getGeneration() >= range.getGeneration()
-                && (route.range().getId() != range.getId() || !Wire.isMember(route.range(), replica));
+                && route.generation() >= range.getGeneration()
+                && (route.id() != range.getId() || !Wire.isMember(route.range(), replica));
     }
 
     public void add(Replica replica) {
