@@ -13,6 +13,7 @@ public final class RequestLimits {
     public static final int MAX_SPANS = 16_384;
     public static final int MAX_PLACES = 1000;
     public static final int MAX_WRITES = 16_384;
+    public static final int MAX_INSERT_BYTES = 2 << 20;
 
     public static final Duration MAX_TTL = Duration.ofDays(36_525);
     public static final String TTL_RULE = "a time to live is above 0 and at most 100 years";
@@ -29,6 +30,10 @@ public final class RequestLimits {
             case SCAN -> request.getScan().getLayersCount() > MAX_LAYERS ? atMost(MAX_LAYERS, "layers") : null;
             case FETCH -> request.getFetch().getPlacesCount() > MAX_PLACES ? atMost(MAX_PLACES, "places") : null;
             case WRITE -> request.getWrite().getWritesCount() > MAX_WRITES ? atMost(MAX_WRITES, "writes") : null;
+            case INSERT ->
+                request.getInsert().getItems().size() > MAX_INSERT_BYTES
+                        ? atMost(MAX_INSERT_BYTES, "bytes of new items")
+                        : null;
             default -> null;
         };
     }
