@@ -130,6 +130,10 @@ public final class GroundIndex {
         return count;
     }
 
+    public int layerCount() {
+        return layers.size();
+    }
+
     public long count(String layer) {
         Layer found = layers.get(layer);
         return found == null ? 0 : found.root.count();

@@ -643,9 +643,9 @@ public final class GroundState implements RangeState {
     }
 
     @Override
-    public int shed(long wantedBytes, Shortage shortage) {
+    public Shed shed(long wantedBytes, Shortage shortage) {
         if (pages.isEmpty()) {
-            return 0;
+            return Shed.NOTHING;
         }
         rowLock.lockWrite();
         try {

@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.range.state.RangeState.Shed;
 import dev.meander.server.range.state.RangeState.Shortage;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,12 @@ final class Pages {
 
     /** Into how many the hand cuts a large page. */
     private static final int PIECES = 8;
+
+    /** A cut goes through every layer's tree. A page with more is evicted, and what is in use comes back in small ones. */
+    private static final int MAX_LAYERS_TO_CUT = 256;
+
+    /** In one step the hand passes so many pages, or cuts one. */
+    private static final int STEP_PAGES = 512;
 
     private static final class Page {
         final Ground.Part part;
@@ -229,23 +236,26 @@ final class Pages {
         all.forEach(page -> (page.span().start().isBefore(from) ? this : rest).insert(page));
     }
 
-    /** Moves the hand on until so much is free, or it has passed the last page. Returns how many pages it took. */
-    int shed(long wantedBytes, Shortage shortage) {
+    /** Moves the hand on until so much is free, it has passed the last page, or it has done one step's work. */
+    Shed shed(long wantedBytes, Shortage shortage) {
         long target = memoryBytes() - wantedBytes;
         int evicted = 0;
         unstored.forgetUpTo(shortage.durableCheckpoint());
-        while (memoryBytes() > target) {
+        for (int left = STEP_PAGES; left > 0 && memoryBytes() > target; left--) {
             Map.Entry<Key, Page> next = pages.ceilingEntry(hand);
             if (next == null) {
                 hand = Key.FIRST;
-                break;
+                return new Shed(evicted, false);
             }
             Page page = next.getValue();
             hand = page.span().end();
             if (page.pinned || shortage.spares(page.loadedNanos)) {
                 continue;
             }
-            if (shortage.urgent() || (!page.used && page.changedIn <= shortage.durableCheckpoint())) {
+            boolean large = page.index.memoryBytes() > shortage.largestPageBytes();
+            if (shortage.urgent()
+                    || (large && page.index.layerCount() > MAX_LAYERS_TO_CUT)
+                    || (!page.used && page.changedIn <= shortage.durableCheckpoint())) {
                 take(page);
                 if (page.changedIn > shortage.durableCheckpoint()) {
                     unstored.add(page.span(), page.changedIn);
@@ -253,13 +263,14 @@ final class Pages {
                 evicted++;
             } else {
                 page.used = false;
-                if (page.index.memoryBytes() > shortage.largestPageBytes()) {
+                if (large) {
                     // So that a few busy rows do not keep all the others.
                     cut(page, page.index.quantiles(PIECES));
+                    break;
                 }
             }
         }
-        return evicted;
+        return new Shed(evicted, true);
     }
 
     private void cut(Page page, List<Key> keys) {

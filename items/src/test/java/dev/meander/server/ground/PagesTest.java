@@ -79,12 +79,18 @@ class PagesTest {
         cold.checkpoint();
         long all = cold.state.memoryBytes();
         Key busy = name(7).groundKey(cells.get(7));
+        int steps = 0;
         for (int round = 0; round < 6; round++) {
             assertThat(cold.state.partAt(busy).index()).isNotNull();
-            cold.state.shed(all, new Shortage(cold.durable, false, false, 8000, LATER));
+            while (cold.state
+                    .shed(all, new Shortage(cold.durable, false, false, 8000, LATER))
+                    .goesOn()) {
+                steps++;
+            }
             cold.state.partAt(busy);
         }
         assertThat(cold.state.memoryBytes()).isBetween(1L, all / 20);
+        assertThat(steps).as("each cut ends a step").isGreaterThan(1);
     }
 
     /** A search of some layers trusts the disk's index for absent keys, so it would miss the item. */
@@ -114,7 +120,8 @@ class PagesTest {
                 Span.GROUND, RangeState.merged(cold.state.meta(), right.meta()), new Counters(), new Departures(0));
         merged.takeOver(cold.state, right);
 
-        assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER)))
+        assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER))
+                        .pieces())
                 .isEqualTo(1);
         assertThat(merged.isStoredBy(cold.durable)).isFalse();
         assertThat(merged.isStoredBy(cold.durable + 1)).isTrue();

@@ -76,9 +76,10 @@ public record Heap(long bytes) {
         return share(16 << 20, 64);
     }
 
-    /** Half the heap if {@code wanted} is 0, and never more than the heap can spare. */
+    /** Never more than the heap can spare, and all of that if {@code wanted} is 0. */
     long forRanges(long wanted) {
-        return wanted == 0 ? bytes / 2 : Math.min(wanted, Math.max(bytes / 2, bytes / 4 * 3 - QUEUE_BYTES));
+        long spare = Math.max(bytes / 2, bytes / 5 * 4 - QUEUE_BYTES);
+        return wanted == 0 ? spare : Math.min(wanted, spare);
     }
 
     /** Applied entries that are kept for replicas that lag: a quarter of the ranges' memory, unless that is next to nothing. */

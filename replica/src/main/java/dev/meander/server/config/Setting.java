@@ -51,7 +51,12 @@ public enum Setting {
             0,
             1024,
             "One runs the ranges and the others answer searches, or 1 does both; 0 to suit the cores"),
-    MEMORY_MB("memory.mb", 0, 0, 1 << 24, "Memory for ranges, past which cold ones stay on disk; 0 for half the heap"),
+    MEMORY_MB(
+            "memory.mb",
+            0,
+            0,
+            1 << 24,
+            "Memory for ranges, past which cold ones stay on disk; 0 for all that the heap can spare"),
     SNAPSHOT_MB_PER_S("snapshot.mb-per-s", 64, 1, 100_000, "The rate at which one server sends copies of ranges"),
     SNAPSHOT_CHUNK_BYTES("snapshot.chunk-bytes", 256 << 10, 64, 4 << 20, "The size of one piece of such a copy"),
     WRITES_MAX_PENDING(

@@ -5,6 +5,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -152,6 +153,17 @@ final class HomePage {
         }
     }
 
+    /** Counts the items by the codes of their layers, and gives the names of those whose layers have none. */
+    void countLayers(long[] byCode, Consumer<byte[]> spelledOut) {
+        for (int at = 0; at < rows.end(); at = rows.next(at)) {
+            if (exists(at) && rows.code(at) == 0) {
+                spelledOut.accept(rows.name(at));
+            } else if (exists(at)) {
+                byCode[rows.code(at)]++;
+            }
+        }
+    }
+
     /**
      * Expired receipts may stay on disk, where they mean nothing, but a row that was there only for them is deleted, unless it is newer.
      */
@@ -167,12 +179,20 @@ final class HomePage {
                 removedBytes += rows.size(at);
             }
         });
-        if (removedBytes > rows.end() / 8) {
+        if (isWorthPacking()) {
             splitOff(Long.MAX_VALUE);
         }
     }
 
-    /** Puts each row of a dropped layer through the clearing. */
+    boolean needsSweep(long forgotten) {
+        return receipts.mayExpireBy(forgotten) || isWorthPacking();
+    }
+
+    private boolean isWorthPacking() {
+        return removedBytes > 0 && removedBytes > rows.end() / 8;
+    }
+
+    /** Puts each row of a dropped layer through the clearing. The next sweep frees their room. */
     void clear(LayerClearing clearing, Changes changes) {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {
             if (rows.cell(at) != REMOVED && rows.isOfLayer(at, clearing.prefix)) {
@@ -185,8 +205,6 @@ final class HomePage {
                 removedBytes += row == null ? rows.size(at) : 0;
             }
         }
-        // Frees the places of the receipts, and the rows' room.
-        sweep(0, changes);
     }
 
     /** Moves the rows from this key on into a new page of the same shift, and packs the others. */

@@ -2,13 +2,16 @@ package dev.meander.server.home.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import com.google.common.collect.TreeMultiset;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.range.state.RangeState.Shed;
 import dev.meander.storage.Changes;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
 
 /**
  * Those rows of one home that are in memory: all of them, when it is <em>whole</em>, or else the ones that were lately
@@ -19,7 +22,7 @@ import java.util.function.BiConsumer;
  * memory is clean, and was so when the oldest read in progress began. So a read can fill in whatever memory lacks.
  */
 public final class HomeRows {
-    private static final int SWEEP_PAGES = 32;
+    private static final int SWEEP_PAGES = 8;
 
     /** Rows that are about to expire stay, up to this many, since finding them again takes a walk of the home. */
     private static final int MAX_KEPT_DUE = 8192;
@@ -34,10 +37,16 @@ public final class HomeRows {
     /** For each read in progress, what {@link #durable} was when it began. */
     private final TreeMultiset<Long> reads = TreeMultiset.create();
 
-    /** Rows up to this version were dropped last time. */
+    /** The last pass drops, or has dropped, the rows up to this version. */
     private long shedUpTo;
 
-    /** What it took in memory after that. */
+    private boolean shedsHalf;
+    private int keptDue;
+
+    /** The key at which that pass goes on, or one past the home. */
+    private long shedAt = Long.MAX_VALUE;
+
+    /** What the home took in memory after that. */
     private long shedToBytes;
 
     /** Rows have changed without a new version, and it stays whole until this one is clean. */
@@ -59,7 +68,7 @@ public final class HomeRows {
     HomeRows(Span span, long durable) {
         this.span = span;
         this.durable = durable;
-        this.table = newTable();
+        this.table = new HomeTable(span.start().cell(), span.end().cell());
         if (durable == 0) {
             tombstones.clear();
         }
@@ -121,6 +130,7 @@ public final class HomeRows {
     void setWhole(HomeTable all) {
         table = all;
         whole = true;
+        shedAt = Long.MAX_VALUE;
         sweptFor = 0;
         expiries.clear();
         tombstones.clear();
@@ -129,53 +139,49 @@ public final class HomeRows {
     /** For a whole home, some of whose rows have changed without a new version, before this one was given out. */
     void changedBefore(long version) {
         wholeUntil = version;
+        sweptFor = -1;
     }
 
-    /** Drops the clean rows, or only the older half of them if that frees enough. False if there is too little to gain. */
-    boolean shed() {
-        long before = memoryBytes();
-        if (clean() < wholeUntil || (!whole && clean() <= shedUpTo && before <= shedToBytes * 3 / 2)) {
-            return false;
+    /**
+     * Takes a step of a pass that drops clean rows: all of them if the home is whole or memory is urgent, and otherwise
+     * their older half. No pass begins if there is too little to gain.
+     */
+    Shed shed(boolean urgent) {
+        boolean passing = shedAt < span.end().cell();
+        if (clean() < wholeUntil
+                || (!whole && !passing && clean() <= shedUpTo && memoryBytes() <= shedToBytes * 3 / 2)) {
+            return Shed.NOTHING;
         }
-        if (!whole) {
-            keepAbove(Math.min(clean(), shedUpTo + (clean() - shedUpTo) / 2));
+        if (!passing || (urgent && shedsHalf)) {
+            shedsHalf = !whole && !urgent;
+            shedUpTo = shedsHalf ? Math.min(clean(), clean() - (clean() - shedUpTo) / 2) : clean();
+            shedAt = span.start().cell();
+            keptDue = 0;
         }
-        if (whole || memoryBytes() > before * 3 / 4) {
-            keepAbove(clean());
-        }
-        shedToBytes = memoryBytes();
-        return true;
-    }
-
-    private void keepAbove(long version) {
-        HomeTable kept = newTable();
-        BiConsumer<ItemName, HomeRow> keep =
-                (name, row) -> kept.put(name.homeKey().cell(), name.bytes(), row);
-        int[] due = {0};
-        table.sift(
-                (newest, exists, deadline) -> {
-                    if (newest > version
-                            || (deadline != 0 && deadline <= expiries.horizon() && due[0]++ < MAX_KEPT_DUE)) {
-                        return true;
-                    }
-                    if (deadline != 0) {
-                        expiries.leftOut(deadline);
-                    } else if (!exists && newest != 0) {
-                        tombstones.leftOut(newest);
-                    }
-                    return false;
-                },
-                keep);
-        pinned.stream()
-                .filter(name -> span.contains(name.homeKey()) && knows(name))
-                .forEach(name -> keep.accept(name, table.get(name)));
-        table = kept;
+        Map<ItemName, HomeRow> needed = Maps.toMap(
+                Collections2.filter(pinned, name -> span.contains(name.homeKey()) && knows(name)), table::get);
+        shedAt = table.sift(shedAt, this::keeps);
         whole = false;
-        shedUpTo = version;
+        Maps.filterKeys(needed, name -> !table.has(name))
+                .forEach((name, row) -> table.put(name.homeKey().cell(), name.bytes(), row));
+        shedToBytes = memoryBytes();
+        return new Shed(1, shedAt < span.end().cell());
     }
 
-    /** Takes a slice of dropping the receipts up to this version, and the rows that were there only for those. */
-    void sweep(long forgotten, Changes changes) {
+    private boolean keeps(long newest, boolean exists, long deadline) {
+        if (newest > shedUpTo || (deadline != 0 && deadline <= expiries.horizon() && keptDue++ < MAX_KEPT_DUE)) {
+            return true;
+        }
+        if (deadline != 0) {
+            expiries.leftOut(deadline);
+        } else if (!exists && newest != 0) {
+            tombstones.leftOut(newest);
+        }
+        return false;
+    }
+
+    /** Takes a slice of dropping the receipts up to this version, and the rows that were there only for those. True if there is more. */
+    boolean sweep(long forgotten, Changes changes) {
         // Until a delete is on the disk, its row must hide the item that is there.
         long expired = Math.min(forgotten, clean());
         if (sweepAt >= span.end().cell() && sweptFor < expired) {
@@ -185,6 +191,7 @@ public final class HomeRows {
         for (int i = 0; i < SWEEP_PAGES && sweepAt < span.end().cell(); i++) {
             sweepAt = table.sweep(sweepAt, expired, changes);
         }
+        return sweepAt < span.end().cell();
     }
 
     /** Of a whole home: gives away the rows from this key on. */
@@ -195,9 +202,5 @@ public final class HomeRows {
         right.wholeUntil = wholeUntil;
         span = new Span(span.start(), from);
         return right;
-    }
-
-    private HomeTable newTable() {
-        return new HomeTable(span.start().cell(), span.end().cell());
     }
 }

@@ -146,7 +146,7 @@ final class HomeSlabs {
         return (char) CHAR.get(slab(at), offset(at));
     }
 
-    private int code(int at) {
+    int code(int at) {
         return head(at) & ((1 << LayerCodes.BITS) - 1);
     }
 

@@ -154,15 +154,19 @@ public final class HomeState implements RangeState {
     }
 
     public boolean knowsCounts() {
-        return counts == null ? rows.isWhole() : counts.isKnown();
+        return counts == null ? countsQuickly() : counts.isKnown();
     }
 
     /** Changes that are logged count, whether or not the ground has followed yet. Unless they are known, a census must begin now. */
     public LayerCounts counts() {
         if (counts == null) {
-            counts = rows.isWhole() ? new LayerCounts(table(), span) : new LayerCounts();
+            counts = countsQuickly() ? new LayerCounts(table()) : new LayerCounts();
         }
         return counts;
+    }
+
+    private boolean countsQuickly() {
+        return rows.isWhole() && (table().hasCodesForAllLayers() || items <= LayerCounts.MAX_SPELLED_OUT);
     }
 
     void forgetCounts() {
@@ -596,8 +600,8 @@ public final class HomeState implements RangeState {
     }
 
     @Override
-    public void tidy(Changes changes) {
-        rows.sweep(forgotten, changes);
+    public boolean tidy(Changes changes) {
+        return rows.sweep(forgotten, changes);
     }
 
     @Override
@@ -677,11 +681,11 @@ public final class HomeState implements RangeState {
 
     /** A byte of a home saves more reads than one of the ground, so homes keep their share of memory while the ground can give. */
     @Override
-    public int shed(long wantedBytes, Shortage shortage) {
+    public Shed shed(long wantedBytes, Shortage shortage) {
         if (shortage.urgent() && counts != null && counts.areWorthForgetting()) {
             forgetCounts();
         }
-        return (shortage.urgent() || shortage.homesExceedShare()) && rows.shed() ? 1 : 0;
+        return shortage.urgent() || shortage.homesExceedShare() ? rows.shed(shortage.urgent()) : Shed.NOTHING;
     }
 
     @Override

@@ -2,8 +2,11 @@ package dev.meander.server.home.state;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -14,6 +17,8 @@ public final class HomeTable {
     private static final int PAGE_BYTES = 32 << 10;
     /** With ids of the usual length, this many nearly fill a page. */
     private static final int PAGE_ROWS = 900;
+
+    private static final int SIFT_BYTES = 8 * PAGE_BYTES;
 
     private final LayerCodes layers;
     private final long start;
@@ -118,26 +123,47 @@ public final class HomeTable {
         boolean keeps(long newestVersion, boolean exists, long deadline);
     }
 
-    /** Gives each row that the sieve keeps. */
-    void sift(Sieve sieve, BiConsumer<ItemName, HomeRow> action) {
-        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
-            directory[slot(key)].sift(sieve, action);
+    /**
+     * Drops the rows that the sieve does not keep from a few pages, the first of which has this key, and joins what is
+     * left of those. Returns the key after them.
+     */
+    long sift(long from, Sieve sieve) {
+        int wider = directory[slot(from)].shift;
+        long first = startOf(wider, from);
+        while (startOf(wider + 1, from) == first
+                && endOf(wider, from) < end
+                && bytesOf(pages(first, endOf(wider + 1, from))) <= SIFT_BYTES) {
+            wider++;
         }
+        long next = endOf(wider, from);
+        List<HomePage> old = pages(first, next);
+        HomePage joined = new HomePage(wider, layers, 0);
+        Arrays.fill(directory, slot(first), slot(next - 1) + 1, joined);
+        memoryBytes += joined.memoryBytes() - bytesOf(old);
+        old.forEach(page -> page.sift(sieve, (name, row) -> put(name.homeKey().cell(), name.bytes(), row)));
+        return next;
     }
 
-    /** Drops expired receipts from this key's page, and rows that were there only for those. Returns the next key. */
+    /**
+     * Drops expired receipts, and rows that were there only for those, from the first page at or after this key that has
+     * any. Returns the next key.
+     */
     long sweep(long from, long forgotten, Changes changes) {
-        HomePage page = directory[slot(from)];
+        int slot = slot(from);
+        while (!directory[slot].needsSweep(forgotten)) {
+            if (++slot == directory.length) {
+                return end;
+            }
+        }
+        HomePage page = directory[slot];
         memoryBytes -= page.memoryBytes();
         page.sweep(forgotten, changes);
         memoryBytes += page.memoryBytes();
-        return endOf(page, from);
+        return endOf(page, ((start >>> shift) + slot) << shift);
     }
 
     void clear(LayerClearing clearing, Changes changes) {
-        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
-            directory[slot(key)].clear(clearing, changes);
-        }
+        pages(start, end).forEach(page -> page.clear(clearing, changes));
         measure();
     }
 
@@ -171,10 +197,23 @@ public final class HomeTable {
     /** The number of items that exist, the bytes of their names, and how many have a deadline. */
     long[] count() {
         long[] totals = new long[3];
-        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
-            directory[slot(key)].count(totals);
-        }
+        pages(start, end).forEach(page -> page.count(totals));
         return totals;
+    }
+
+    boolean hasCodesForAllLayers() {
+        return !layers.areAllTaken();
+    }
+
+    /** Gives numbers of items, each with the start of their names, which is at least their layer. A layer may come often. */
+    void countLayers(ObjLongConsumer<byte[]> action) {
+        long[] byCode = new long[1 << LayerCodes.BITS];
+        pages(start, end).forEach(page -> page.countLayers(byCode, name -> action.accept(name, 1)));
+        for (int code = 1; code < byCode.length; code++) {
+            if (byCode[code] > 0) {
+                action.accept(layers.prefix(code), byCode[code]);
+            }
+        }
     }
 
     HomeTable splitOff(long from) {
@@ -195,10 +234,19 @@ public final class HomeTable {
     }
 
     private void measure() {
-        memoryBytes = 0;
-        for (long key = start; key < end; key = endOf(directory[slot(key)], key)) {
-            memoryBytes += directory[slot(key)].memoryBytes();
+        memoryBytes = bytesOf(pages(start, end));
+    }
+
+    private List<HomePage> pages(long from, long to) {
+        List<HomePage> pages = new ArrayList<>();
+        for (long key = from; key < to; key = endOf(pages.getLast(), key)) {
+            pages.add(directory[slot(key)]);
         }
+        return pages;
+    }
+
+    private static long bytesOf(List<HomePage> pages) {
+        return pages.stream().mapToLong(HomePage::memoryBytes).sum();
     }
 
     private void divide(HomePage page, long key) {
@@ -223,7 +271,16 @@ public final class HomeTable {
     }
 
     private long endOf(HomePage page, long key) {
-        return Math.min(end, ((key >>> page.shift) + 1) << page.shift);
+        return endOf(page.shift, key);
+    }
+
+    /** Of the table's keys that agree with this one in all but so many low bits. */
+    private long endOf(int bits, long key) {
+        return Math.min(end, ((key >>> bits) + 1) << bits);
+    }
+
+    private long startOf(int bits, long key) {
+        return Math.max(start, key >>> bits << bits);
     }
 
     private int slot(long key) {

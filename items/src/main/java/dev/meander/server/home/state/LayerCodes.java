@@ -20,6 +20,10 @@ final class LayerCodes {
         return code >= 0 ? code : add(name);
     }
 
+    boolean areAllTaken() {
+        return prefixes.length == 1 << BITS;
+    }
+
     byte[] prefix(int code) {
         return prefixes[code];
     }

@@ -1,8 +1,9 @@
 package dev.meander.server.home.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Comparators;
 import dev.meander.geo.Key;
-import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Disk;
 import java.nio.ByteBuffer;
@@ -17,6 +18,9 @@ import java.util.function.BiConsumer;
  * From then on it follows each change, and a {@link Census} of the disk, as of that moment, adds the rest.
  */
 public final class LayerCounts {
+    /** A home with more items than this, whose rows may spell out their layers, takes too long to count on the loop. */
+    static final int MAX_SPELLED_OUT = 50_000;
+
     private static final int LAYER_BYTES = 128;
     private static final int LITTLE_BYTES = 64 << 10;
 
@@ -40,10 +44,8 @@ public final class LayerCounts {
     LayerCounts() {}
 
     /** Of a home that is whole in memory, and needs no census. */
-    LayerCounts(HomeTable table, Span span) {
-        for (long key = span.start().cell(); key < span.end().cell(); ) {
-            key = table.list(key, 0, (name, _) -> add(new ItemName(name), 1));
-        }
+    LayerCounts(HomeTable table) {
+        table.countLayers((start, items) -> add(new String(start, 1, Byte.toUnsignedInt(start[0]), UTF_8), items));
         known = true;
     }
 

@@ -116,9 +116,13 @@ final class PageReceipts {
         }
     }
 
+    boolean mayExpireBy(long forgotten) {
+        return oldest <= forgotten;
+    }
+
     /** Drops the receipts that have expired by this version, and then reports the row of each. */
     void expire(long forgotten, IntConsumer lost) {
-        if (oldest > forgotten) {
+        if (!mayExpireBy(forgotten)) {
             return;
         }
         int[] losers = new int[count];

@@ -107,7 +107,8 @@ public final class LocateService {
 
         /** Rows that are read from the disk are used at once, as they might not outlast a wait in the queue. */
         void confirmed() {
-            if (home.state().resident()) {
+            HomeState state = (HomeState) home.state();
+            if (state.resident() && isAnswerable(state, key)) {
                 queue.submit(home.id(), (_, _, _) -> answer(key), reply);
             } else if (reading >= MAX_READING) {
                 reply.accept(Wire.failed(

@@ -124,7 +124,7 @@ class HomeRowsTest {
         switch (random.nextInt(12)) {
             case 0, 1 -> disk.checkpoint();
             case 2, 3 -> disk.write();
-            case 4, 5 -> shed += cold.rows().shed() ? 1 : 0;
+            case 4, 5 -> shed += cold.rows().shed(random.nextBoolean()).pieces();
             case 6 -> cold.tidy(disk.changes);
             case 7 -> RowLookup.begin(cold, List.of(anyName()), disk, _ -> {});
             default -> disk.endRead();

@@ -145,7 +145,7 @@ class HomeStateTest {
 
     @Test
     void aDeadlineThatIsSetWithoutTheRowsComesDue() {
-        assertThat(home.rows().shed()).isTrue();
+        assertThat(home.rows().shed(false).pieces()).isOne();
         apply(HomeBatch.newBuilder()
                 .setFresh(true)
                 .setLatestMs(5000)

@@ -1,6 +1,8 @@
 package dev.meander.server.home.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
@@ -131,6 +133,10 @@ class HomeTableTest {
                                     .filter(row -> row.deadline() != 0)
                                     .count());
 
+            Map<String, Long> layers = new HashMap<>();
+            new LayerCounts(table).forEach(layers::put);
+            assertThat(layers).isEqualTo(places.keySet().stream().collect(groupingBy(ItemName::layer, counting())));
+
             long now = random.nextInt(1000);
             Set<ItemName> due = new HashSet<>();
             table.due(start + random.nextLong(end - start), now, name -> {
@@ -166,6 +172,38 @@ class HomeTableTest {
             }
             assertThat(table.memoryBytes()).isLessThan(items * (cell == HomeRow.NOWHERE ? 1L : 41L));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void siftsInSmallStepsBetweenWritesAndGivesBackItsPages(int seed) {
+        Random random = new Random(seed);
+        long start = START + random.nextLong((END - START) / 4);
+        long end = END - random.nextLong((END - START) / 4);
+        HomeTable table = new HomeTable(start, end);
+        List<ItemName> names = IntStream.range(0, 200_000)
+                .mapToObj(HomeTableTest::name)
+                .filter(name -> name.homeKey().cell() >= start && name.homeKey().cell() < end)
+                .toList();
+        names.forEach(name -> table.put(name.homeKey().cell(), name.bytes(), new HomeRow(1, 1, List.of())));
+        long full = table.memoryBytes();
+
+        Set<ItemName> written = new HashSet<>();
+        HomeRow newer = new HomeRow(2, 2, List.of());
+        for (long key = start; key < end; ) {
+            long before = table.memoryBytes();
+            key = table.sift(key, (version, _, _) -> version > 1);
+            assertThat(before - table.memoryBytes()).isLessThan(300_000);
+            for (int i = 0; i < 20; i++) {
+                ItemName name = names.get(random.nextInt(names.size()));
+                table.put(name.homeKey().cell(), name.bytes(), newer);
+                written.add(name);
+            }
+        }
+
+        assertThat(names).allMatch(name -> table.get(name).equals(written.contains(name) ? newer : HomeRow.ABSENT));
+        assertThat(table.count()[0]).isEqualTo(written.size());
+        assertThat(table.memoryBytes()).isBetween(1L, full / 40);
     }
 
     @Test

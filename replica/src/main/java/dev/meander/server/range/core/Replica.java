@@ -405,9 +405,6 @@ public final class Replica implements Member {
             raft.compact(dropTo);
         }
         settleAccount();
-        for (int i = idle ? intervals.turn() : 1; i > 0; i--) {
-            state.tidy(store.changes());
-        }
         host.wake(this);
         idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
         tickedIndex = raft.lastIndex();

@@ -21,15 +21,6 @@ final class PartialReads {
     /** About a tenth of a second's work for an SSD. */
     private static final int MAX_WAITING = 1024;
 
-    /** The memory that the reads fill. */
-    interface Budget {
-        /** Frees what it can, and says whether so much more then fits. */
-        boolean makeRoom(long bytes);
-
-        /** Either figure may be negative. */
-        void add(long reservedBytes, long usedBytes);
-    }
-
     /** See {@link RangeState.Reads#read}. */
     record Request(
             Replica replica, RangeState state, List<Span> spans, long bytes, RangeState.Loader loader, Runnable ended) {
@@ -43,7 +34,7 @@ final class PartialReads {
     private final Services services;
     private final Disk disk;
     private final DiskWork work;
-    private final Budget budget;
+    private final RowBudget budget;
     private final long pauseNanos;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private int underWay;
@@ -51,7 +42,7 @@ final class PartialReads {
     private boolean retrying;
 
     /** {@code pauseNanos} lies between two reads for which there is no room. */
-    PartialReads(Services services, Disk disk, DiskWork work, Budget budget, long pauseNanos) {
+    PartialReads(Services services, Disk disk, DiskWork work, RowBudget budget, long pauseNanos) {
         this.services = services;
         this.disk = disk;
         this.work = work;
@@ -70,7 +61,7 @@ final class PartialReads {
         }
     }
 
-    private void start() {
+    void start() {
         while (underWay < MAX_UNDER_WAY && !waiting.isEmpty()) {
             Request request = waiting.element();
             if (!request.isCurrent() || request.replica.isQuarantined()) {

@@ -1,13 +1,9 @@
 package dev.meander.server.range.memory;
 
-import static dev.meander.server.base.Counters.Event.PAGES_EVICTED;
-import static dev.meander.server.base.Counters.Event.RANGES_EVICTED;
 import static dev.meander.server.base.Counters.Event.RANGES_FILLED_ON_DISK;
 import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
 import static dev.meander.server.range.state.RangeState.Shortage.MIN_STAY_NANOS;
-import static java.util.Objects.requireNonNull;
 
-import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
@@ -15,7 +11,6 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.ReplicaHost;
 import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.state.RangeState;
-import dev.meander.server.range.state.RangeState.Shortage;
 import dev.meander.server.range.store.Persistence;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
@@ -33,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps rows in memory within the budget. While there is ample room it loads whole ranges in the background. Otherwise each
- * range reads the parts that it needs, and one hand goes round all ranges for them to give up what has not been used.
- * Room is made before a read begins.
+ * range reads the parts that it needs. The {@link RowBudget} makes room before a read begins.
  */
 public final class Residency implements ReplicaHost.Memory {
     private static final int MAX_READS = 4;
@@ -42,21 +36,11 @@ public final class Residency implements ReplicaHost.Memory {
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
-    /** A guess at memory beyond ids and values, for rows that are not loaded yet. */
-    private static final int BYTES_PER_ITEM = 40;
-
     private static final double FILL_TO = 0.8;
 
     /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
     private static final double ALL_FIT_IN = 0.9;
 
-    /** However large the disk's indexes, this share of the budget is left for rows. */
-    private static final double LEAST_ROWS_SHARE = 1.0 / 8;
-
-    /** Pages in use are cut until so many would fill the budget, and to this size in any case. */
-    private static final int LEAST_PAGES = 256;
-
-    private static final long LARGEST_PAGE_BYTES = 1 << 20;
     /** An import may go on a little after it counts as over. */
     private static final long IMPORT_TAIL_NANOS = 300_000_000L;
 
@@ -65,7 +49,9 @@ public final class Residency implements ReplicaHost.Memory {
     private final Persistence persistence;
 
     private final Disk disk;
-    private final long budget;
+    private final RowBudget budget;
+    private final MemoryEstimate estimate = new MemoryEstimate();
+    private final HomeSweeps sweeps;
     private final PartialReads forLogs;
     private final PartialReads forSearches;
     /** Replicas that want their rows; with a loader once the read has begun, after which they must not apply. */
@@ -83,32 +69,14 @@ public final class Residency implements ReplicaHost.Memory {
     /** Those that hold up a log or a home come first, since writes wait for every replica and a search for any. */
     private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
 
-    /** When each range that may not be evicted yet was loaded. */
-    private final Map<Replica, Long> staying = new HashMap<>();
-
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean importing;
     private int reads;
-
-    /** Of rows and logs, as of the last tick, load or eviction. */
-    private long used;
-
-    /** The homes' part of that. */
-    private long homeBytes;
-
-    /** Set aside for the reads in progress. */
-    private long loadBytes;
 
     private long logBytes;
 
     /** Whether every range would fit whole, as of the last tick. Pages are then only a stopgap, and far dearer for each row. */
     private boolean allFit;
-
-    /** The budget without the disk's indexes. */
-    private long rowBudget;
-
-    /** In the range that is next to shed rows. */
-    private Key hand = Key.FIRST;
 
     public Residency(Services services, ReplicaTable table, Persistence persistence, Disk disk) {
         this.services = services;
@@ -116,10 +84,10 @@ public final class Residency implements ReplicaHost.Memory {
         this.persistence = persistence;
 
         this.disk = disk;
-        this.budget = services.settings().memoryBytes();
-        this.rowBudget = budget;
-        this.forLogs = new PartialReads(services, disk, persistence.work, new PartialBudget(), 0);
-        this.forSearches = new PartialReads(services, disk, persistence.work, new PartialBudget(), MIN_STAY_NANOS);
+        this.budget = new RowBudget(services, table, persistence, this::resumeReads);
+        this.sweeps = new HomeSweeps(services.loop(), table);
+        this.forLogs = new PartialReads(services, disk, persistence.work, budget, 0);
+        this.forSearches = new PartialReads(services, disk, persistence.work, budget, MIN_STAY_NANOS);
     }
 
     @Override
@@ -147,7 +115,7 @@ public final class Residency implements ReplicaHost.Memory {
 
     @Override
     public boolean hasRoomForLogs() {
-        return logBytes < budget / 8;
+        return logBytes < services.settings().memoryBytes() / 8;
     }
 
     /**
@@ -159,10 +127,9 @@ public final class Residency implements ReplicaHost.Memory {
         RangeState state = replica.state();
         replica.usedNanos = nowNanos;
         if (state.resident()) {
-            if (!isWorthShedding(replica) || state.needsRows(command) || !state.mayEvict(shortage(true))) {
+            if (!isWorthShedding(replica) || state.needsRows(command) || !budget.tryEvict(replica)) {
                 return true;
             }
-            evict(replica);
             services.counters().count(RANGES_FILLED_ON_DISK);
         }
         if (isImportedInto(replica) && !state.needsRows(command)) {
@@ -243,16 +210,7 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     private boolean fitsAmply(Replica replica) {
-        return allFit || used + loadBytes + estimate(replica) < rowBudget * FILL_TO;
-    }
-
-    /** What a range's rows will take. */
-    private static long estimate(Replica replica) {
-        return (long) (replica.bulk * usualBytes(replica.state()));
-    }
-
-    private static long usualBytes(RangeState state) {
-        return Math.max(1, state.bytes() + state.items() * BYTES_PER_ITEM);
+        return allFit || budget.taken() + estimate.of(replica) < budget.limit() * FILL_TO;
     }
 
     @Override
@@ -261,27 +219,26 @@ public final class Residency implements ReplicaHost.Memory {
         wanted.remove(replica);
         imported.remove(replica);
         leftOnDisk.remove(replica);
-        staying.remove(replica);
+        budget.stopSparing(replica);
     }
 
     public void tick(long nowNanos) {
-        rowBudget = Math.max(budget - disk.indexBytes(), (long) (budget * LEAST_ROWS_SHARE));
-        used = 0;
+        sweeps.tick(persistence.changes());
         logBytes = 0;
-        homeBytes = 0;
+        long rowBytes = 0;
+        long homeBytes = 0;
         long wholeBytes = 0;
         long pendingBytes = 0;
         for (Replica replica : table.all()) {
-            wholeBytes += replica.state().resident() ? replica.state().memoryBytes() : estimate(replica);
-            used += replica.state().memoryBytes();
-            homeBytes += replica.kind() == RangeKind.HOME ? replica.state().memoryBytes() : 0;
+            long bytes = replica.state().memoryBytes();
+            wholeBytes += replica.state().resident() ? bytes : estimate.of(replica);
+            rowBytes += bytes;
+            homeBytes += replica.kind() == RangeKind.HOME ? bytes : 0;
             logBytes += replica.raft().logBytes();
             pendingBytes += replica.state().pendingBytes();
         }
-        // These shrink only once entries are applied or a snapshot is sent, so they must not take the room for that.
-        used += Math.min(logBytes + pendingBytes, rowBudget / 2);
-        allFit = wholeBytes + logBytes < rowBudget * ALL_FIT_IN;
-        makeRoom(0);
+        budget.recount(disk.indexBytes(), rowBytes, homeBytes, logBytes + pendingBytes);
+        allFit = wholeBytes + logBytes < budget.limit() * ALL_FIT_IN;
         startReads();
         if (!importing) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
@@ -306,64 +263,10 @@ public final class Residency implements ReplicaHost.Memory {
                 .forEach(this::load);
     }
 
-    /** Evicts until so much more fits, and says whether it does. Whole ranges go last. */
-    private boolean makeRoom(long wantedBytes) {
-        long bytes = rowBudget - loadBytes - wantedBytes;
-        long now = services.loop().nanos();
-        staying.values().removeIf(loadedNanos -> now - loadedNanos > MIN_STAY_NANOS);
-        // The first round may only mark what has been used, and the second finds what has not been since.
-        for (int round = 0; round < 3 && used > bytes; round++) {
-            shed(bytes, shortage(round == 2));
-        }
-        if (used <= bytes) {
-            return true;
-        }
-        Shortage urgent = shortage(true);
-        List<Replica> coldestFirst = table.all().stream()
-                .filter(replica -> replica.state().memoryBytes() > 0
-                        && !staying.containsKey(replica)
-                        && replica.state().mayEvict(urgent))
-                .sorted(Comparator.comparingLong(replica -> replica.usedNanos))
-                .toList();
-        for (int i = 0; i < coldestFirst.size() && used > bytes; i++) {
-            used -= coldestFirst.get(i).state().memoryBytes();
-            evict(coldestFirst.get(i));
-            services.counters().count(RANGES_EVICTED);
-        }
-        return used <= bytes;
-    }
-
-    /** Moves the hand on until no more than so much is used, but at most once round. */
-    private void shed(long bytes, Shortage shortage) {
-        for (int left = table.all().size(); left > 0 && used > bytes; left--) {
-            Replica next = table.ceiling(hand);
-            Replica replica = next != null ? next : requireNonNull(table.ceiling(Key.FIRST));
-            RangeState state = replica.state();
-            long before = state.memoryBytes();
-            if (before > 0 && !staying.containsKey(replica)) {
-                boolean wasResident = state.resident();
-                services.counters().add(PAGES_EVICTED, state.shed(used - bytes, shortage));
-                services.counters().add(RANGES_EVICTED, wasResident && !state.resident() ? 1 : 0);
-                used += state.memoryBytes() - before;
-                homeBytes += replica.kind() == RangeKind.HOME ? state.memoryBytes() - before : 0;
-            }
-            hand = used > bytes ? replica.span().end() : replica.span().start();
-        }
-    }
-
-    private Shortage shortage(boolean urgent) {
-        return new Shortage(
-                persistence.durableNumber(),
-                urgent,
-                homeBytes > rowBudget / 2,
-                Math.min(LARGEST_PAGE_BYTES, rowBudget / LEAST_PAGES),
-                services.loop().nanos());
-    }
-
-    private void evict(Replica replica) {
-        replica.state().save(persistence.changes());
-        replica.storedIn = persistence.changes().number();
-        services.layout().write(replica.state()::evict);
+    private void resumeReads() {
+        forLogs.start();
+        startReads();
+        forSearches.start();
     }
 
     private void startReads() {
@@ -375,12 +278,12 @@ public final class Residency implements ReplicaHost.Memory {
                 wanted.removeFirst();
                 continue;
             }
-            long bytes = estimate(replica);
+            long bytes = estimate.of(replica);
             // What can never fit is let in alone, since some commands need all the rows.
-            if (!makeRoom(bytes) && (reads > 0 || !staying.isEmpty())) {
+            if (!budget.makeRoom(bytes) && (reads > 0 || budget.mayYetFree())) {
                 return;
             }
-            loadBytes += bytes;
+            budget.add(bytes, 0);
             wanted.removeFirst();
             RangeState.Loader loader = replica.state().loader();
             reading.put(replica, loader);
@@ -397,12 +300,11 @@ public final class Residency implements ReplicaHost.Memory {
 
     private void finish(Replica replica, WholeRead read) {
         reads--;
-        loadBytes -= read.reservedBytes;
+        budget.add(-read.reservedBytes, 0);
         RangeState.Loader loader = read.loader;
         boolean current = reading.remove(replica, loader);
         if (current && (read.isFull() || replica.bulk > 1)) {
-            RangeState state = replica.state();
-            replica.bulk = Math.max(1, (double) read.bytesFor(state.items()) / usualBytes(state));
+            estimate.correct(replica, read.bytesFor(replica.state().items()));
         }
         if (current && read.isFull()) {
             // Whoever needs the rows asks again, and then gets the room that they take.
@@ -410,10 +312,11 @@ public final class Residency implements ReplicaHost.Memory {
             replica.wake();
             listeners.forEach(Runnable::run);
         } else if (current) {
-            used -= replica.state().memoryBytes();
+            long before = replica.state().memoryBytes();
             services.layout().write(loader::install);
-            used += replica.state().memoryBytes();
-            staying.put(replica, services.loop().nanos());
+            budget.add(0, replica.state().memoryBytes() - before);
+            budget.spare(replica);
+            estimate.loaded(replica);
             services.loop().schedule(MIN_STAY_NANOS + 1, this::startReads);
             if (replica.usedNanos != 0) {
                 replica.usedNanos = services.loop().nanos();
@@ -424,19 +327,6 @@ public final class Residency implements ReplicaHost.Memory {
         }
         startReads();
         fill();
-    }
-
-    private final class PartialBudget implements PartialReads.Budget {
-        @Override
-        public boolean makeRoom(long bytes) {
-            return Residency.this.makeRoom(bytes);
-        }
-
-        @Override
-        public void add(long reservedBytes, long usedBytes) {
-            loadBytes += reservedBytes;
-            used += usedBytes;
-        }
     }
 
     private final class ReplicaReads implements RangeState.Reads {

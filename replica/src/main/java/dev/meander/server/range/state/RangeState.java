@@ -83,6 +83,11 @@ public interface RangeState {
         }
     }
 
+    /** What one call of {@link #shed} did: how many pieces have gone, and whether the pass has yet to end. */
+    record Shed(int pieces, boolean goesOn) {
+        public static final Shed NOTHING = new Shed(0, false);
+    }
+
     /** That of the ground range which two neighbours merge into. */
     static RangeMeta merged(RangeMeta left, RangeMeta right) {
         return RestoreFence.merged(left, right)
@@ -120,9 +125,9 @@ public interface RangeState {
         return true;
     }
 
-    /** Gives up about so much, in at most one pass over its rows. Returns how many pieces have gone. */
-    default int shed(long bytes, Shortage shortage) {
-        return 0;
+    /** Goes on with a pass over its rows, until it has given up so much or has worked for about a millisecond. */
+    default Shed shed(long bytes, Shortage shortage) {
+        return Shed.NOTHING;
     }
 
     long memoryBytes();
@@ -209,6 +214,8 @@ public interface RangeState {
         return () -> {};
     }
 
-    /** A slice of work that no replica need do at the same time as another. */
-    default void tidy(Changes changes) {}
+    /** A slice of work that no replica need do at the same time as another. True if there is more. */
+    default boolean tidy(Changes changes) {
+        return false;
+    }
 }
