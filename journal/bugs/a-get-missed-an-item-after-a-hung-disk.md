@@ -15,11 +15,22 @@ One server, with `replicas.min=1`. Named pipes in place of its next runs make it
 |---|---|
 | The same test, 5 to 26 at a time, on the same build | 291 runs, none failed |
 | The simulator: one server, checkpoints that hang at a random moment, a kill, slow reads, and gets from a random moment of the start | 1,500 seeds, none failed |
+| Real sockets and a real `FileDisk`, in one JVM. 473 folders left by a hung checkpoint and a stop 0 to 25 s after the put, each started up to 15 times. Gets, and for four fifths also searches, from the first moment. The loop is stalled at random, for up to 1.5 s. | 6,529 starts and 1.2 million reads, none missed |
+| The same, with the put within 1.5 s of the cluster's founding | 681 folders, none missed |
 
-## Leads, from reading
+## What reading ruled out
 
-A get answers "none" in two ways. Either the home has no row, or the home still has the change as pending and believes that the ground refuses it (`LocateService.addFormer`), and the ground twice lacks it.
-After a restart the change is pending again, and its first repeat can be refused. So a ground replica that answers before it shows a replayed row would be hidden by the client's retries in every case but this one.
-The simulator has no real `FileDisk`, so a fault in replaying the log beside a hung checkpoint is the other lead.
+A get answers "none" in two ways. Either the home has no row, or the home still has the change as pending and believes that the ground refuses it (`LocateService.addFormer`), and a leased replica of the ground lacks it.
+The second would have shown in the searches above. These guesses were wrong too:
 
-The test now gets twice, and prints the server's log if it fails.
+- **The log of a range with no checkpointed record is dropped at a start.** It is, but such a replica is `UNSAVED`, and logs nothing.
+- **The restart founded a new cluster.** `--init` founds none once the file `joined` exists.
+- **A load replaced rows that had been applied meanwhile.** Nothing is applied during a load, which begins behind a checkpoint.
+
+## The best explanation, which is not proven
+
+The test asked the system for a free port, and left it unheld while the server restarted. In a run of all tests, and in none of the repeats, the tests of `check` run beside it. They open proxies to servers of their own
+on ports from the same pool. If one took this port, the restarted server failed to listen, which the test did not look at. `status --wait` would then pass and `get` find nothing, both rightly, in another cluster.
+That fits all that was seen, but needs a chance of well under one in a hundred for each run.
+
+The test now takes a port outside that pool and holds a claim on it. It checks that the restarted server lives, gets twice, and prints the server's log if it fails. If it fails again, the fault is the server's.

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.launch.Ports;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,7 +39,7 @@ class ServerCommandTest {
     @Test
     void aWipedFounderWithInitStillSetJoinsItsOldCluster() throws IOException, InterruptedException {
         meander("credentials", dir.resolve("keys")).ok();
-        List<String> addresses = List.of(freeAddress(), freeAddress(), freeAddress());
+        List<String> addresses = List.of(Ports.anyFree(), Ports.anyFree(), Ports.anyFree());
         String join = "--join=" + String.join(",", addresses);
         String keys = "--credentials=" + dir.resolve("keys") + "/";
         String[] founder = {"--listen=" + addresses.get(0), join, keys + "node", "--init"};
@@ -73,10 +72,10 @@ class ServerCommandTest {
     void aServerWithAnotherClustersCredentialsIsNotReadyAndSaysWhy() throws IOException, InterruptedException {
         meander("credentials", dir.resolve("keys")).ok();
         meander("credentials", dir.resolve("other")).ok();
-        List<String> addresses = List.of(freeAddress(), freeAddress(), freeAddress());
+        List<String> addresses = List.of(Ports.anyFree(), Ports.anyFree(), Ports.anyFree());
         String join = "--join=" + String.join(",", addresses);
         String keys = "--credentials=" + dir.resolve("keys") + "/";
-        String probes = freeAddress();
+        String probes = Ports.anyFree();
         String listen = "--listen=" + addresses.get(2);
         server("a", "--listen=" + addresses.get(0), join, keys + "node", "--init");
         server("b", "--listen=" + addresses.get(1), join, keys + "node");
@@ -103,12 +102,12 @@ class ServerCommandTest {
     @Test
     void aServerThatCannotRunSaysWhyAndEnds() throws IOException, InterruptedException {
         assertEnds(server("open", "--init", "--listen=0.0.0.0:0"), "open", "--credentials");
-        assertEnds(server("alone", "--listen=" + freeAddress()), "alone", "--init");
-        server("twice", "--init", "--listen=" + freeAddress());
+        assertEnds(server("alone", "--listen=" + Ports.anyFree()), "alone", "--init");
+        server("twice", "--init", "--listen=" + Ports.anyFree());
         while (!Files.exists(dir.resolve("twice/joined"))) {
             Thread.sleep(100);
         }
-        assertEnds(server("twice", "--init", "--listen=" + freeAddress()), "twice", "in use");
+        assertEnds(server("twice", "--init", "--listen=" + Ports.anyFree()), "twice", "in use");
     }
 
     @Test
@@ -121,7 +120,7 @@ class ServerCommandTest {
 
     @Test
     void aFailureThatSaysNothingAgainstTheDataHaltsTheServerAndKeepsIt() throws IOException, InterruptedException {
-        String address = freeAddress();
+        String address = Ports.anyFree();
         String join = "--join=" + address;
         String[] options = {"--listen=" + address, "--init", "--set=replicas.min=1"};
         Process server = server("a", options);
@@ -153,7 +152,7 @@ class ServerCommandTest {
     /** To open a named pipe blocks until somebody opens its other end. */
     @Test
     void aServerWhoseDiskHangsExitsWithZeroAfterSigterm() throws IOException, InterruptedException {
-        String address = freeAddress();
+        String address = Ports.anyFree();
         Process server = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
         meander("status", "--wait=90", "--join=" + address).ok();
         List<String> mkfifo = new ArrayList<>(List.of("mkfifo"));
@@ -168,13 +167,14 @@ class ServerCommandTest {
 
         server.destroy();
         assertThat(server.waitFor()).isZero();
-        server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
+        Process again = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
         meander("status", "--wait=90", "--join=" + address).ok();
         Run first = meander("get", "x", "--raw", "--join=" + address);
         Run second = meander("get", "x", "--raw", "--join=" + address);
         assertThat(List.of(first, second))
                 .as(Files.readString(dir.resolve("a.log")))
                 .containsOnly(new Run(Exit.OK, "kept", ""));
+        assertThat(again.isAlive()).isTrue();
     }
 
     private Process server(String name, String... options) throws IOException {
@@ -204,12 +204,6 @@ class ServerCommandTest {
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
             return reply.statusCode() + " " + reply.body();
-        }
-    }
-
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
         }
     }
 }

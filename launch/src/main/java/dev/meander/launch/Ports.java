@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Addresses of the form {@code host:port}. */
-final class Ports {
+public final class Ports {
     // Below the ports that the system gives to outgoing connections, which on Linux start at 32768.
     private static final int LOWEST = 10_000;
     private static final int SPAN = 20_000;
@@ -31,7 +31,7 @@ final class Ports {
     }
 
     /** One that stays free until a process of the cluster takes it, some seconds later. */
-    static String anyFree() {
+    public static String anyFree() {
         int first = ThreadLocalRandom.current().nextInt(SPAN);
         for (int i = 0; i < SPAN; i++) {
             int port = LOWEST + (first + i) % SPAN;
