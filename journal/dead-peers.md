@@ -93,9 +93,7 @@ The price is six bytes in each batch, and one more reason to wait: the holders c
 
 ### What is still open
 
-- **A write that was seen, but never acknowledged, can be lost.** We found this while scripting the conflict. The gate holds back only the acknowledgement, and A and B answer queries for as long
-  as their lease on the cluster lasts. A search showed six such writes, and a search after A's return showed none. The peers' rule alone would have made A wait, so this is wider than the limit of 0.4.0.
-  The first history of all looks the same from outside, so the cure must hide an entry from queries until the gate admits it. That costs every read of fresh ground a further message, and is not built.
+- A write that was seen, but never acknowledged, could be lost, since the gate held back only the acknowledgement. It [now holds back the commit](bugs/a-seen-write-vanishes.md).
 - **A recorder that cannot write at all.** With a zone of six servers dead, a new pair needs all four others, and one such server stops writes to ranges that it has no part in. One that is only below
   its reserve still records. An acknowledgement from memory lost 60 writes above. A smaller quorum would make A and a dead zone one, so that no server could restart beside a dead zone.
 - By argument, with no test: the holders change after the copy and then change back, so that the fingerprints agree. Or the receipt of a write that changed nothing is lost with the copy, and a duplicate of that write, still in the network, then takes effect.

@@ -13,6 +13,9 @@ import java.util.ArrayDeque;
  * rejection has in {@code index} the entry that was missing, and in {@code hint} and {@code log_term} one to try.
  */
 final class Follower {
+    /** @param needsThird it holds only for what the other follower has received */
+    private record Offer(long index, boolean needsThird) {}
+
     private final long leader;
     private final Log log;
     private final Ledger ledger;
@@ -22,7 +25,16 @@ final class Follower {
     private boolean owesAcknowledgement;
     private long leaderCommit;
     /** What the leader has synced, and holds enough with this replica to commit. */
-    private final ArrayDeque<Long> offers = new ArrayDeque<>();
+    private final ArrayDeque<Offer> offers = new ArrayDeque<>();
+
+    /** How far the other follower has this term's log. */
+    private long receivedByThird;
+
+    /** The other follower, if it has yet to be told of the last entries; or 0. */
+    private long untold;
+
+    /** It has committed on the other follower's word, which the leader may not have. */
+    private boolean owesCommit;
 
     private long round;
 
@@ -74,7 +86,7 @@ final class Follower {
         }
         boolean accepted = accept(append);
         if (accepted && append.getSynced() > log.commit()) {
-            offers.add(append.getSynced());
+            offers.add(new Offer(append.getSynced(), append.getThird() != 0));
             commitWhatBothSynced();
         }
         if (append.getEntriesCount() == 0) {
@@ -82,23 +94,37 @@ final class Follower {
         }
         if (accepted) {
             owesAcknowledgement = true;
+            untold = append.getThird();
         } else {
             reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
         }
     }
 
+    void onReceived(RaftMessage word) {
+        long before = log.commit();
+        receivedByThird = Math.max(receivedByThird, word.getIndex());
+        commitWhatBothSynced();
+        owesCommit |= log.commit() > before;
+    }
+
     void commitWhatBothSynced() {
-        while (!offers.isEmpty() && offers.element() <= Math.max(synced(), log.commit())) {
-            log.commitTo(offers.remove());
+        while (!offers.isEmpty() && (offers.element().index <= log.commit() || mayTake(offers.element()))) {
+            log.commitTo(offers.remove().index);
         }
     }
 
+    private boolean mayTake(Offer offer) {
+        return offer.index <= synced() && (!offer.needsThird || offer.index <= receivedByThird);
+    }
+
     void flush(Output output) {
-        if (!owesAcknowledgement) {
-            return;
+        if (untold != 0) {
+            output.send(outbox.message(RaftMessage.Type.RECEIVED, untold).setIndex(matched));
+            untold = 0;
         }
         long synced = synced();
-        if (synced == matched || synced > acknowledged) {
+        if (owesCommit || (owesAcknowledgement && (synced == matched || synced > acknowledged))) {
+            owesCommit = false;
             acknowledged = synced;
             owesAcknowledgement = synced < matched;
             output.send(outbox.message(RaftMessage.Type.APPEND_REPLY, leader)

@@ -15,6 +15,7 @@ final class Leader {
     private final Log log;
     private final Ledger ledger;
     private final Outbox outbox;
+    private final @Nullable CommitGate gate;
     private final int electionTicks;
     private final long termStart;
     private Progress[] followers = {};
@@ -33,11 +34,20 @@ final class Leader {
     private boolean retiring;
     private boolean finished;
 
-    Leader(long self, Log log, Ledger ledger, Outbox outbox, int electionTicks, long round, List<Long> electors) {
+    Leader(
+            long self,
+            Log log,
+            Ledger ledger,
+            Outbox outbox,
+            @Nullable CommitGate gate,
+            int electionTicks,
+            long round,
+            List<Long> electors) {
         this.self = self;
         this.log = log;
         this.ledger = ledger;
         this.outbox = outbox;
+        this.gate = gate;
         this.electionTicks = electionTicks;
         this.round = round;
         trackMembers(log.last());
@@ -72,6 +82,10 @@ final class Leader {
 
     long match(long replica) {
         return valueOf(replica, ledger.durable(), Progress::match);
+    }
+
+    long received(long replica) {
+        return valueOf(replica, log.last(), Progress::received);
     }
 
     boolean isActive(long replica) {
@@ -176,7 +190,7 @@ final class Leader {
         if (!reply.getRejected()) {
             follower.accepted(reply.getHint(), reply.getIndex());
             follower.commit = Math.max(follower.commit, reply.getCommit());
-            if (follower.match() > log.commit()) {
+            if (follower.received() > log.commit()) {
                 advanceCommit();
             }
         } else if (follower.isNews(reply.getIndex(), reply.getHint())) {
@@ -185,7 +199,7 @@ final class Leader {
     }
 
     void advanceCommit() {
-        long index = log.quorum().reached(this::match);
+        long index = admitted(log.quorum().reached(this::match));
         // An earlier term's entry may be on a majority and still be overwritten.
         if (index >= termStart) {
             log.commitTo(index);
@@ -193,6 +207,27 @@ final class Leader {
                 retire();
             }
         }
+    }
+
+    /** How much may commit of what a quorum has synced. */
+    private long admitted(long synced) {
+        if (gate == null || synced <= log.commit() || synced < termStart || !gate.isOn()) {
+            return synced;
+        }
+        long receivedByAll = synced;
+        long committed = log.commit();
+        for (Progress follower : followers) {
+            committed = Math.max(committed, follower.commit);
+            if (follower.received() < receivedByAll && log.quorum().isVoter(follower.replica)) {
+                receivedByAll = follower.received();
+            }
+        }
+        long free = Math.max(committed, receivedByAll);
+        return free >= synced ? synced : gate.admit(free, synced);
+    }
+
+    private boolean isGated() {
+        return gate != null && gate.isOn();
     }
 
     void flush(Output output) {
@@ -209,7 +244,10 @@ final class Leader {
                 output.send(withOffer(messageTo(follower, RaftMessage.Type.APPEND), follower, follower.previous()));
             }
             boolean owesCommit = Math.max(follower.commitSent, follower.commit) < log.commit();
-            boolean awaitsCommit = owesCommit && !(syncFirst && follower.offered >= log.commit());
+            // One that has synced and not committed has missed the other follower's word.
+            boolean commitsItself =
+                    syncFirst && follower.offered >= log.commit() && !(follower.match() >= log.commit() && isGated());
+            boolean awaitsCommit = owesCommit && !commitsItself;
             if (follower.heartbeatDue || follower.roundSent < round) {
                 output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT)
                         .setRound(round)
@@ -243,16 +281,24 @@ final class Leader {
     private long offerable(Progress follower, long sent) {
         long synced = Math.min(sent, ledger.durable());
         // An earlier term's entry may be on a majority and still be overwritten.
-        return offers != Offers.NONE && synced >= termStart && log.quorum().isMadeBy(self, follower.replica)
+        return offers != Offers.NONE
+                        && synced >= termStart
+                        && log.quorum().isMadeBy(self, follower.replica)
+                        && (!isGated() || thirdFor(follower) != 0)
                 ? synced
                 : 0;
+    }
+
+    /** The voter whose word the follower needs to take an offer, or 0. */
+    private long thirdFor(Progress follower) {
+        return offers != Offers.NONE && isGated() ? log.quorum().third(self, follower.replica) : 0;
     }
 
     private RaftMessage.Builder withOffer(RaftMessage.Builder append, Progress follower, long sent) {
         long synced = offerable(follower, sent);
         follower.offered = Math.max(follower.offered, synced);
         offered = Math.max(offered, synced);
-        return append.setSynced(synced);
+        return append.setSynced(synced).setThird(thirdFor(follower));
     }
 
     private RaftMessage.Builder messageTo(Progress follower, RaftMessage.Type type) {

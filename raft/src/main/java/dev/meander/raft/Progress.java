@@ -29,6 +29,7 @@ final class Progress {
     private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
     private long match;
+    private long received;
     private long previous;
     private boolean probing = true;
     private boolean probeSent;
@@ -43,6 +44,11 @@ final class Progress {
     /** The last index known to be on the follower's disk. */
     long match() {
         return match;
+    }
+
+    /** The last index known to be in the follower's log, synced or not. */
+    long received() {
+        return received;
     }
 
     /** The index that the next append follows. */
@@ -71,6 +77,7 @@ final class Progress {
     /** The follower's log agrees up to {@code held}, and is synced up to {@code durable}. */
     void accepted(long held, long durable) {
         match = Math.max(match, durable);
+        received = Math.max(received, held);
         if (held >= previous) {
             previous = held;
             probing = false;
@@ -90,6 +97,7 @@ final class Progress {
 
     void probeFrom(long index) {
         previous = Math.max(match, index);
+        received = match;
         probing = true;
         probeSent = false;
         commitSent = 0;

@@ -46,6 +46,24 @@ final class Quorum {
         return Arrays.stream(voters).allMatch(yes) && Arrays.stream(oldVoters).allMatch(yes);
     }
 
+    /** The first voter of either configuration that passes the test, or 0. */
+    long find(LongPredicate test) {
+        for (int i = 0; i < voters.length + oldVoters.length; i++) {
+            long voter = i < voters.length ? voters[i] : oldVoters[i - voters.length];
+            if (test.test(voter)) {
+                return voter;
+            }
+        }
+        return 0;
+    }
+
+    /** The only voter beside these two, or 0 if there are more or none. */
+    long third(long one, long other) {
+        return voters.length == 3 && oldVoters.length == 0 && isMadeBy(one, other)
+                ? find(voter -> voter != one && voter != other)
+                : 0;
+    }
+
     /** Whether these two alone are a quorum. They may be the same. */
     boolean isMadeBy(long one, long other) {
         return agrees(voter -> voter == one || voter == other);

@@ -69,6 +69,18 @@ public final class Raft {
         }
     }
 
+    /** For every term that this replica comes to lead after this call. */
+    public void setGate(CommitGate gate) {
+        roles.setGate(gate);
+    }
+
+    /** Has a leader ask its {@link CommitGate} again. */
+    public void advanceCommit() {
+        if (leading() != null) {
+            leading().advanceCommit();
+        }
+    }
+
     public void step(RaftMessage message) {
         step(message, true);
     }
@@ -293,6 +305,16 @@ public final class Raft {
     /** The last index that this leader knows to be on a replica's disk. */
     public long match(long replica) {
         return leading() == null ? 0 : leading().match(replica);
+    }
+
+    /** The last index that this leader knows to be in a replica's log, synced or not. */
+    public long received(long replica) {
+        return leading() == null ? 0 : leading().received(replica);
+    }
+
+    /** The first voter that passes the test, or 0. In a joint configuration the old voters come last. */
+    public long findVoter(LongPredicate test) {
+        return log.quorum().find(test);
     }
 
     /** Whether this leader has heard from a replica within an election time-out. */

@@ -21,6 +21,7 @@ final class Roles {
     private @Nullable Follower following;
     private @Nullable Election election;
 
+    private @Nullable CommitGate gate;
     private int timeoutTicks;
     private int ticksToCampaign;
     // While positive, a leader is presumed alive and no vote is granted.
@@ -38,6 +39,10 @@ final class Roles {
         // It may have answered a leader just before it restarted. Term 1 never has a leader.
         loyalTicks = savedTerm <= 1 ? 0 : electionTicks;
         resetTimer();
+    }
+
+    void setGate(CommitGate gate) {
+        this.gate = gate;
     }
 
     void tick() {
@@ -83,6 +88,11 @@ final class Roles {
             case APPEND_REPLY, HEARTBEAT_REPLY -> {
                 if (catchUpTo(message.getTerm()) && leading != null) {
                     leading.onReply(message);
+                }
+            }
+            case RECEIVED -> {
+                if (message.getTerm() == ledger.term() && following != null) {
+                    following.onReceived(message);
                 }
             }
             case CAMPAIGN_NOW -> {
@@ -259,7 +269,7 @@ final class Roles {
             dropRole();
             loyalTicks = 0;
             ledger.endDoubt();
-            leading = new Leader(self, log, ledger, outbox, electionTicks, lastRound, attempt.granted());
+            leading = new Leader(self, log, ledger, outbox, gate, electionTicks, lastRound, attempt.granted());
         }
     }
 

@@ -234,6 +234,48 @@ class ReplicationTest {
     }
 
     @Test
+    void behindAClosedGateNobodyCommitsWhatAVoterLacks() {
+        Group group = gated();
+        group.isolate(2, 3);
+        long index = group.write(2);
+        assertThat(group.raft(2).match(3)).isEqualTo(index);
+        assertThat(group.raft(2).commit()).isLessThan(index);
+        assertThat(group.raft(3).commit()).isLessThan(index);
+
+        group.heal();
+        group.tick(1);
+        assertThat(group.raft(3).commit()).isEqualTo(index);
+    }
+
+    @Test
+    void aClosedGateDoesNotWaitForTheSlowestDisk() {
+        Group group = gated();
+        group.replica(1).diskStalled = true;
+        long index = group.write(2);
+        assertThat(group.raft(1).commit()).isEqualTo(index);
+    }
+
+    /** Led by 2, whose gate admits nothing. */
+    private static Group gated() {
+        Group group = Group.led(3, Group.voters(1, 2, 3));
+        group.raft(2).setGate(new CommitGate() {
+            @Override
+            public boolean isOn() {
+                return true;
+            }
+
+            @Override
+            public long admit(long from, long to) {
+                return from;
+            }
+        });
+        group.raft(1).transferTo(2);
+        group.settle();
+        group.raft(2).setOffers(Offers.AFTER_ENTRIES);
+        return group;
+    }
+
+    @Test
     void aFollowerThatIsNoQuorumWithItsLeaderWaitsToBeToldOfACommit() {
         Group group = Group.led(5, Group.voters(1, 2, 3, 4, 5));
         group.raft(1).setOffers(Offers.WITH_ENTRIES);

@@ -5,7 +5,9 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.testkit.KnownIssue;
@@ -33,6 +35,17 @@ class FullRecorderScenarioTest {
                 "has stopped taking writes",
                 () -> assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error())
                         .isNull());
+    }
+
+    @Test
+    void queriesGoOnBehindAWriteWhosePairCannotBeRecorded() {
+        loseAZoneAfterFilling(true);
+        var _ = stage.client.writeNow(Edit.put(bike(0), PLACE));
+        stage.world.runFor(10 * SECONDS);
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(PLACE, 1)))
+                        .error())
+                .isNull();
     }
 
     private void loseAZoneAfterFilling(boolean completely) {

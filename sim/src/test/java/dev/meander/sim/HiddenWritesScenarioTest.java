@@ -22,7 +22,6 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HiddenWritesScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
     private static final Key GROUND = Stage.key(bike(0), PLACE);
+    private static final Question SEARCH = Question.search(new Area.Circle(PLACE, 1));
     private static final Key HOME = bike(0).stored().homeKey();
 
     private final List<Name> saved = new ArrayList<>();
@@ -107,9 +107,7 @@ class HiddenWritesScenarioTest {
         saved.clear();
         hide(List.of(partner), true, 300 * MILLIS);
         assertThat(saved).isNotEmpty();
-        assertThat(stage.client
-                        .readNow(Question.search(new Area.Circle(PLACE, 1)))
-                        .error())
+        assertThat(stage.client.readNow(SEARCH).error())
                 .hasMessageContainingAll("serving without a third replica", "meander vouch " + restored);
     }
 
@@ -302,11 +300,12 @@ class HiddenWritesScenarioTest {
                         .orElseThrow())
                 .toList();
         Key otherGround = Stage.key(bike(0), new Point(-33.9, 151.2));
+        // A planner on a server that leads ground would merge the two parts again.
+        stage.place(Key.CONTROL, rest);
+        stage.place(GROUND, own);
         stage.split(Comparators.max(GROUND, otherGround));
         stage.placeHomes(own);
-        stage.place(GROUND, own);
         stage.place(otherGround, recorders);
-        stage.place(Key.CONTROL, rest);
         leadAll(partner);
         world.runFor(5 * SECONDS);
         Runnable heal = cutOff(
@@ -326,27 +325,31 @@ class HiddenWritesScenarioTest {
         assertThat(restored.host().confirmed()).isFalse();
     }
 
-    /** The two apply the writes and answer queries, though they may acknowledge none. */
-    @Test
-    void aWriteThatWasSeenButNotAcknowledgedStays() {
+    /** The two answer queries for some seconds after the cut. The client reaches only one of them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatWasSeenButNotAcknowledgedStays(boolean askLeader) {
         beginOnOneSetOfServers(12);
         Runnable heal = cutOff(List.of(restored, partner));
         DiskImage copy = restored.drive.image.copy();
         write(300 * MILLIS);
-        world.runFor(2 * SECONDS);
-        Question search = Question.search(new Area.Circle(PLACE, 1));
-        Result before = stage.client.readNow(search);
+        Runnable reconnect = stage.cluster.network.separate(
+                List.of(stage.client.computer), List.of(third.computer, (askLeader ? restored : partner).computer));
+        Result before = stage.client.readNow(SEARCH);
+        reconnect.run();
+        assertThat(before.error()).isNull();
         assertThat(saved).isEmpty();
         setBack(copy, heal);
+        world.runFor(10 * SECONDS);
         restored.start();
         world.runFor(20 * SECONDS);
-        Result after = stage.client.readNow(search);
-        KnownIssue.shows(
-                "the items that were seen",
-                () -> assertThat(after.error() != null
-                                || after.hits().size() >= before.hits().size())
-                        .as("an error, or the items that were seen")
-                        .isTrue());
+        Result after = stage.client.readNow(SEARCH);
+        assertThat(after.error()).isNull();
+        assertThat(idsIn(after)).containsAll(idsIn(before));
+    }
+
+    private static List<String> idsIn(Result result) {
+        return result.hits().stream().map(hit -> hit.item().id()).toList();
     }
 
     /** A write waits for the one before it of the same item, and so for that one's report. */
@@ -481,7 +484,7 @@ class HiddenWritesScenarioTest {
         world.runFor(15 * SECONDS);
         saved.retainAll(owed);
 
-        Result search = stage.client.readNow(Question.search(new Area.Circle(PLACE, 1)));
+        Result search = stage.client.readNow(SEARCH);
         if (search.error() == null) {
             assertThat(search.hits())
                     .extracting(hit -> hit.item().id())

@@ -199,16 +199,6 @@ public final class LeaseGrantor {
         return complete;
     }
 
-    /** What the replica has reported in this term. */
-    public long appliedBy(long member) {
-        for (Holder holder : holders) {
-            if (holder.replica == member) {
-                return holder.applied;
-            }
-        }
-        return 0;
-    }
-
     private long allowedByGrants() {
         long complete = replica.applied();
         for (Holder holder : holders) {

@@ -521,8 +521,18 @@ public final class Replicas {
         }
 
         @Override
-        public boolean mayAcknowledgeWith(long partner) {
-            return rollback.mayAcknowledgeWith(partner);
+        public boolean hasPairReports() {
+            return rollback.hasPairReports();
+        }
+
+        @Override
+        public boolean mayCommitWith(long partner) {
+            return rollback.mayCommitWith(partner);
+        }
+
+        @Override
+        public boolean reachesRecorders() {
+            return rollback.reachesRecorders(services.loop().nanos());
         }
 
         @Override
@@ -619,9 +629,7 @@ public final class Replicas {
 
         @Override
         public void pairRecorded() {
-            table.overlapping(Span.GROUND).stream()
-                    .filter(replica -> replica.leadership().isPresent())
-                    .forEach(Replica::wake);
+            all().stream().filter(replica -> replica.raft().isLeader()).forEach(Replica::wake);
         }
 
         @Override

@@ -65,7 +65,7 @@ final class Answers {
     /**
      * Whether each write to this ground range is known to a server that answers, unless this server was one of a pair.
      *
-     * @param suspect peers that stopped when this server did. One may not have synced what it had applied, or may be an old
+     * @param suspect peers that stopped when this server did. One may not have synced what it had received, or may be an old
      *     copy too, so it cannot speak for a range that it shares with this server and a silent one.
      * @param parted whether a silent voter had parted from this server, so that the three cannot have gone on together
      */
@@ -76,9 +76,27 @@ final class Answers {
                 .toList();
         List<Long> silent = others.stream().filter(node -> !answers(node)).toList();
         boolean own = DiskPeers.votersOf(ground).anyMatch(node -> node == self);
-        boolean inDoubt = own && !silent.stream().allMatch(parted::test);
+        boolean inDoubt = own
+                && !silent.stream()
+                        .allMatch(
+                                node -> parted.test(node) || reportsParting(self, node) || reportsParting(node, self));
         return silent.size() <= 1
                 && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
+    }
+
+    /** Whether the sender's last report says that it has parted from the other, and the other's shows no later meeting. */
+    private boolean reportsParting(long sender, long other) {
+        return lastWord(sender, other)
+                        .filter(peer -> peer.getParted() && (sender == self || peer.getSighted()))
+                        .isPresent()
+                && lastWord(other, sender)
+                        .filter(peer -> !peer.getParted()
+                                && peer.getSyncs() > lastOf(sender).getSyncs())
+                        .isEmpty();
+    }
+
+    private Optional<PairReport.Peer> lastWord(long sender, long about) {
+        return reports.containsKey(sender) ? peerOf(lastOf(sender), about) : Optional.empty();
     }
 
     /**

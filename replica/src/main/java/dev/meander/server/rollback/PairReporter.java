@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Tells the {@link Recorders} with which <em>partners</em> this server acknowledges writes that a third replica lacks, and
+ * Tells the {@link Recorders} with which <em>partners</em> this server commits writes that a third replica lacks, and
  * from which voters it has parted. Each report replaces the one before.
  *
  * <p>Invariant: {@link #isRecorded} holds for a partner only if some recorded report names it, and so does every later one.
@@ -65,7 +65,7 @@ final class PairReporter {
         this.self = self;
     }
 
-    /** Whether writes that only this server and the partner hold may be acknowledged. If not, it reports the partner. */
+    /** Whether writes that only this server and the partner hold may commit. If not, it reports the partner. */
     boolean isRecorded(long node) {
         Partner partner = partners.get(node);
         if (partner == null) {
@@ -96,16 +96,27 @@ final class PairReporter {
     void tick(List<Long> parted) {
         ticks++;
         boolean changed = partners.values().removeIf(partner -> ticks - partner.neededTick > KEEP_TICKS);
-        if (!parted.equals(reportedParted)) {
-            changed = true;
-            partners.keySet().removeIf(node -> parted.contains(node) && !reportedParted.contains(node));
-        }
-        reportedParted = parted;
+        changed |= takeParted(parted);
         if (changed || report.getSerial() == 0 || (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS)) {
             report();
         } else if (recordedSerial < report.getSerial() && (ticks - reportedTick) % RESEND_TICKS == 0) {
             send(owner.recorders().sample().members());
         }
+    }
+
+    /** Reports a change without waiting for the next tick. */
+    void setParted(List<Long> parted) {
+        if (takeParted(parted)) {
+            report();
+        }
+    }
+
+    /** Returns whether they have changed. */
+    private boolean takeParted(List<Long> parted) {
+        List<Long> before = reportedParted;
+        partners.keySet().removeIf(node -> parted.contains(node) && !before.contains(node));
+        reportedParted = parted;
+        return !parted.equals(before);
     }
 
     private void report() {

@@ -62,7 +62,7 @@ public final class RollbackDetector {
         /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
         boolean holdsForAllGround(Predicate<Members> test);
 
-        /** {@link #mayAcknowledgeWith} has become true for some partner. */
+        /** {@link #mayCommitWith} has become true for some partner. */
         void pairRecorded();
 
         /** Whether some replica may have lost the end of its log. */
@@ -247,9 +247,14 @@ public final class RollbackDetector {
         return confirmed();
     }
 
-    /** Whether writes that only this server and that one hold may be acknowledged. If not, it sees to it that they may. */
-    public boolean mayAcknowledgeWith(long partner) {
-        return !hasPairReports() || reporter.isRecorded(partner);
+    /** Whether writes that only this server and that one hold may commit. If not, it sees to it that they may. */
+    public boolean mayCommitWith(long partner) {
+        return reporter.isRecorded(partner);
+    }
+
+    /** Whether enough servers to record a pair have been heard just now. Each answers a report, even if it cannot log it. */
+    public boolean reachesRecorders(long nowNanos) {
+        return recorders().areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos));
     }
 
     /** Whether it waits because it had been acknowledging writes alone with a server that is silent. */
@@ -257,7 +262,7 @@ public final class RollbackDetector {
         return paired;
     }
 
-    private boolean hasPairReports() {
+    public boolean hasPairReports() {
         return owner.clusterVersion() >= Protocol.SINCE_0_5 && !owner.holders().isSmall();
     }
 
@@ -292,10 +297,14 @@ public final class RollbackDetector {
         boolean wasServing = confirmed();
         left = true;
         if (wasServing) {
-            announce(true);
-            if (hasPairReports()) {
-                reporter.tick(announcedParted);
-            }
+            announceAtOnce();
+        }
+    }
+
+    private void announceAtOnce() {
+        announce(true);
+        if (hasPairReports()) {
+            reporter.setParted(announcedParted);
         }
     }
 
@@ -458,8 +467,8 @@ public final class RollbackDetector {
             recordersOf.put(from, batch.getRecorders());
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
             if (confirmed() && announcedParted.contains(from)) {
-                // The other peers must know before anything is promised to it.
-                announce(true);
+                // The other peers and the recorders must know before anything is promised to it.
+                announceAtOnce();
             }
         }
         forHearsayIn(batch.getRaftList(), this::hear);
@@ -487,6 +496,7 @@ public final class RollbackDetector {
     /** A disk that cannot log the report does not acknowledge it. The sender repeats it. */
     private void record(PairReport report) {
         changed |= records.record(report);
+        var _ = owner.batchTo(report.getNode(), false);
         Runnable acknowledge =
                 () -> owner.batchTo(report.getNode(), true).setPairReportHeard(report.getBoot() + report.getSerial());
         if (!records.awaitsSync(report.getNode())) {
@@ -796,6 +806,7 @@ public final class RollbackDetector {
                 report.addPeersBuilder()
                         .setNode(node)
                         .setSyncs(sightings.of(node).getSyncs())
+                        .setSighted(sightings.partings.hasSighted(node))
                         .setPartner(partners.contains(node))
                         .setParted(!partners.contains(node) && announcedParted.contains(node));
             }

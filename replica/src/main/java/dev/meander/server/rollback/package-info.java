@@ -44,7 +44,8 @@
  * because two cannot go on without it:
  *
  * <ol>
- *   <li>Every write is acknowledged by a ground leader. It does so only once all its voters have the entry, or once a
+ *   <li>A write is shown and acknowledged only once a ground range has committed it. That waits until all its voters
+ *       have received the entry, or until a
  *       <em>pair report</em> is <em>recorded</em> that names a voter which has it, its <em>partner</em> ({@code
  *       range.core.PairGate}, {@link dev.meander.server.rollback.PairReporter}).
  *   <li>A report is recorded once a quorum has synced it ({@link dev.meander.server.rollback.Recorders}). It is renewed
@@ -57,22 +58,20 @@
  *       it then must have had the same.
  * </ol>
  *
- * Take an acknowledged write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
+ * Take a committed write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
  * it, by (b). If only a pair had it, one of the two answers, or else by (b) the pair is this server and a silent one. By
  * (a) a server that answers has that pair's report, so by (c) a later report has ended the pair, and that has a count of
  * this disk from after the write, which is proof. So a voter that answers has the entry. If the disk lacks the write as a
  * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
  * log, and no leader is elected without the entry.
  *
- * <p>A voter counts as having an entry once it has applied it, which may be before its sync. So in this server's own
- * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server.
+ * <p>A voter counts as having an entry once it has received it, which may be before its sync. So in this server's own
+ * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server,
+ * by the word of the peers or the last report of either.
  *
  * <p>A loss of power must not need an operator, and is the limit below. So if most of the peers that answer stopped with
  * this server, the third voter counts all the same. If they all did, (b) is not needed, a report counts for (c) only if
  * some recorder outlived it, and (d) asks only that reports were required at its last beat.
- *
- * <p>The argument is about acknowledged writes. Replicas show a write to queries before that, so one that was seen and
- * never acknowledged can be lost with an old copy.
  *
  * <h2>Several old copies</h2>
  *
@@ -92,7 +91,7 @@
  *
  * <h2>The limit</h2>
  *
- * A copy that lacks acknowledged writes is confirmed if (1) the servers that answer lost touch with the server within a
+ * A copy that lacks committed writes is confirmed if (1) the servers that answer lost touch with the server within a
  * few beats of the copy's making, (2) the server went on and was then set back to that copy, (3) every server that saw it
  * go on is away, and (4) those had parted from it and came back unseen, or the servers that answer lost power at that
  * moment, or the operator is mistaken. So the server remembers whom it went on without ({@code AbsentVoters}). If one of them

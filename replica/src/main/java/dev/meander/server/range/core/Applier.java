@@ -2,11 +2,14 @@ package dev.meander.server.range.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.schedule.ReplicaScheduler;
 import dev.meander.server.range.state.Commands;
+import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.LogEntry;
@@ -28,6 +31,7 @@ final class Applier {
     private final ReplicaHost.Store store;
     private final ReplicaHost.Memory memory;
     private final ReplicaScheduler scheduler;
+    private final Peers peers;
     private final Raft raft;
     private long applied;
 
@@ -42,6 +46,7 @@ final class Applier {
         this.store = parts.store();
         this.memory = parts.memory();
         this.scheduler = parts.scheduler();
+        this.peers = parts.peers();
         this.raft = replica.raft();
         this.applied = applied;
     }
@@ -95,7 +100,7 @@ final class Applier {
         return new Writes();
     }
 
-    private Command commandAt(long index) {
+    Command commandAt(long index) {
         Leadership leadership = replica.leadership().orElse(null);
         Command proposed = leadership == null ? null : leadership.proposed(index);
         return proposed == null ? Commands.of(raft.entry(index)) : proposed;
@@ -131,6 +136,12 @@ final class Applier {
                     .setMembers(entry.getMembers())
                     .setGeneration(range.getGeneration() + 1)
                     .build());
+            // New fellows must sight each other before the next beat, or a loss of power would leave them no witnesses.
+            for (long member : Wire.replicas(entry.getMembers())) {
+                if (member != replica.self()) {
+                    var _ = peers.to(Ids.nodeOf(member));
+                }
+            }
         }
         switch (command.getActionCase()) {
             case REDESCRIBE -> replica.describe(command.getRedescribe());

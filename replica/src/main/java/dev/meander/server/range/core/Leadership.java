@@ -97,7 +97,6 @@ public final class Leadership {
     /** By node, for the next entry. */
     private final Map<Long, DiskProgress> hearsay = new TreeMap<>();
 
-    private final PairGate pairGate;
     private final Freeze freeze;
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
@@ -126,7 +125,6 @@ public final class Leadership {
                 replica, replica.quiescence, new GrantingLeader(), services.loop()::nanos, electedNanos);
         this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, parts.host()::neighbour);
         this.splitPolicy = parts.host().newSplitPolicy(replica);
-        this.pairGate = new PairGate(replica, grantor, host::mayAcknowledgeWith);
         this.freeze = new Freeze(replica, services.loop());
         this.postRestartRetention = parts.postRestartRetention();
         this.retention = new Retention(replica, replica.state(), this::forget);
@@ -398,7 +396,7 @@ public final class Leadership {
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
-        if (pairGate.tick() || peers.shouldHandOver()) {
+        if (replica.pairGate.shouldHandOver() || peers.shouldHandOver()) {
             handOver(0);
         } else if (mayRebalance()) {
             split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));
@@ -423,9 +421,7 @@ public final class Leadership {
             confirmations.remove().confirmed.run();
         }
         long complete = grantor.complete();
-        while (!incomplete.isEmpty()
-                && incomplete.element().index <= complete
-                && pairGate.admits(incomplete.element().command, incomplete.element().index)) {
+        while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             release(proposal);
             batcher.completed(nowNanos - proposal.nanos);

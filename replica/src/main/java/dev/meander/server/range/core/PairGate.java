@@ -2,63 +2,105 @@ package dev.meander.server.range.core;
 
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
-import dev.meander.server.base.Member;
-import dev.meander.server.lease.LeaseGrantor;
+import dev.meander.raft.CommitGate;
+import dev.meander.raft.Raft;
+import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
-import dev.meander.wire.Members;
-import java.util.function.LongPredicate;
+import dev.meander.wire.RangeDescriptor;
+import java.util.function.LongFunction;
 
 /**
- * Keeps a ground range's leader from acknowledging a write that some voter lacks, until the cluster has recorded that
- * this server does so with the voter that has it. {@code server.rollback} says why. While every voter is a reader, a
- * complete entry has reached them all, and nothing waits here.
+ * Keeps a write that some voter of a ground range lacks from committing, and so from being shown or acknowledged, until the
+ * cluster has recorded that its leader commits with the voter that has it. {@code server.rollback} says why.
+ *
+ * <p>If two servers die while they are recorded as a pair, each must wait for the other. So a voter that is expected to
+ * have the write in a moment is waited for, and no pair is reported.
  */
-final class PairGate {
+final class PairGate implements CommitGate {
     /** A leader that cannot get its report recorded for so long may lack links that its partner has. */
     private static final int HAND_OVER_TICKS = 20;
 
-    private final Member replica;
-    private final boolean ground;
-    private final LeaseGrantor grantor;
-    private final LongPredicate mayAcknowledgeWith;
-    private boolean closed;
+    private final Replica replica;
+    private final Raft raft;
+    private final ReplicaHost host;
+    private final Peers peers;
+    private final LongFunction<Command> commands;
+
+    /** The last entry that was held back: by now, by the last tick, and by the one before. */
+    private long held;
+
+    private long heldAtTick;
+    private long overdue;
+
     private int closedTicks;
 
-    PairGate(Member replica, LeaseGrantor grantor, LongPredicate mayAcknowledgeWith) {
+    PairGate(Replica replica, ReplicaHost.Parts parts, LongFunction<Command> commands) {
         this.replica = replica;
-        this.grantor = grantor;
-        this.ground = RangeKind.of(replica.descriptor()) == RangeKind.GROUND;
-        this.mayAcknowledgeWith = mayAcknowledgeWith;
+        this.raft = replica.raft();
+        this.host = parts.host();
+        this.peers = parts.peers();
+        this.commands = commands;
     }
 
-    /** For a complete entry. */
-    boolean admits(Command command, long index) {
-        if (!ground || !(command.hasSteps() || command.hasDrop())) {
-            return true;
-        }
-        Members members = replica.raft().members();
-        long partner = 0;
-        boolean lacking = false;
-        for (int i = 0; i < members.getVotersCount() + members.getOldVotersCount(); i++) {
-            long voter = i < members.getVotersCount()
-                    ? members.getVoters(i)
-                    : members.getOldVoters(i - members.getVotersCount());
-            if (voter == replica.self()) {
-                continue;
-            }
-            if (replica.raft().match(voter) >= index || grantor.appliedBy(voter) >= index) {
-                partner = voter;
-            } else {
-                lacking = true;
-            }
-        }
-        closed = lacking && partner != 0 && !mayAcknowledgeWith.test(Ids.nodeOf(partner));
-        closedTicks = closed ? closedTicks : 0;
-        return !closed;
+    @Override
+    public boolean isOn() {
+        return replica.kind() == RangeKind.GROUND && host.hasPairReports();
     }
 
-    /** Returns whether another voter should try leading. */
-    boolean tick() {
-        return closed && ++closedTicks % HAND_OVER_TICKS == 0;
+    @Override
+    public long admit(long from, long to) {
+        long admitted = from;
+        while (admitted < to && !isWrite(commands.apply(admitted + 1))) {
+            admitted++;
+        }
+        if (admitted == to || (!expectsAll() && isPairRecorded(to))) {
+            closedTicks = 0;
+            return to;
+        }
+        held = to;
+        return admitted;
+    }
+
+    private static boolean isWrite(Command command) {
+        return command.hasSteps() || command.hasDrop();
+    }
+
+    private boolean isPairRecorded(long index) {
+        long partner = raft.findVoter(voter -> voter != replica.self() && raft.match(voter) >= index);
+        return partner == 0 || host.mayCommitWith(Ids.nodeOf(partner));
+    }
+
+    /** Whether every voter is worth waiting for. Writes wait for a reader anyway, and a move is soon over. */
+    boolean expectsAll() {
+        return raft.findVoter(voter -> voter != replica.self() && !keepsUp(voter)) == 0;
+    }
+
+    private boolean keepsUp(long voter) {
+        RangeDescriptor range = replica.descriptor();
+        return raft.received(voter) >= overdue
+                && !peers.isOverdue(Ids.nodeOf(voter))
+                && (voter == range.getJoining()
+                        || voter == range.getLeaving()
+                        || range.getReadersList().contains(voter));
+    }
+
+    /** Commits what may no longer have to wait. */
+    void review() {
+        if (!raft.isLeader()) {
+            held = 0;
+        } else if (held > raft.commit()) {
+            raft.advanceCommit();
+        }
+    }
+
+    void tick() {
+        overdue = heldAtTick;
+        heldAtTick = held;
+        closedTicks = overdue > raft.commit() ? closedTicks + 1 : 0;
+    }
+
+    /** A successor answers no query until it has committed these writes, so it must stand a better chance. */
+    boolean shouldHandOver() {
+        return closedTicks > 0 && closedTicks % HAND_OVER_TICKS == 0 && !host.reachesRecorders();
     }
 }

@@ -43,9 +43,14 @@ final class RaftOutput implements Output {
         }
         if (message.getType() == RaftMessage.Type.HEARTBEAT) {
             replyAwaited = true;
-        } else if (message.getEntriesCount() > 0) {
+        } else if (message.getEntriesCount() > 0 && !isAnsweredByReport(message)) {
             awaitedIndex = Math.max(awaitedIndex, message.getIndex() + message.getEntriesCount());
         }
+    }
+
+    /** The leader can do nothing with the sync of such entries until the third has them, and then this replica reports. */
+    private static boolean isAnsweredByReport(RaftMessage append) {
+        return append.getThird() != 0 && append.getSynced() == append.getIndex() + append.getEntriesCount();
     }
 
     void flush() {
@@ -57,6 +62,10 @@ final class RaftOutput implements Output {
         // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
         if (!raft.isLeader()
                 || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
+            return Offers.NONE;
+        }
+        // Only the leader knows whether a pair is recorded.
+        if (replica.pairGate.isOn() && !replica.pairGate.expectsAll()) {
             return Offers.NONE;
         }
         // Syncing before sending costs the time of one sync, and saves half of the messages.

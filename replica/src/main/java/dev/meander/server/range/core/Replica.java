@@ -63,6 +63,7 @@ public final class Replica implements Member {
     private final RaftOutput raftOutput;
     private final RoleTracker role;
     final Quiescence quiescence;
+    final PairGate pairGate;
     public final LeaseHolder lease;
     public final LogTruncation logTruncation;
     final LogBudget.Account account;
@@ -120,6 +121,8 @@ public final class Replica implements Member {
         this.quiescence = new Quiescence(this, intervals, peers::view, loop::nanos);
         this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), intervals, loop::nanos, loop.random());
         this.applier = new Applier(this, parts, record.getRaft().getBaseIndex());
+        this.pairGate = new PairGate(this, parts, applier::commandAt);
+        raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
         this.role = new RoleTracker(this, parts);
         this.logTruncation = new LogTruncation(
@@ -391,6 +394,7 @@ public final class Replica implements Member {
                 ? TickIntervals.controlTicks(services.map().serverCount())
                 : 1;
         boolean settled = quiescence.tick(peers.ticks(), stride);
+        pairGate.tick();
         role.tick(nowNanos);
         if (kind == RangeKind.GROUND) {
             settled &= lease.tick(nowNanos, peers.ticks());
@@ -419,6 +423,7 @@ public final class Replica implements Member {
         long now = services.loop().nanos();
         quiescence.follow();
         role.follow(now);
+        pairGate.review();
         applier.applyCommitted(now);
         settleAccount();
         if (status != Status.ACTIVE) {

@@ -96,8 +96,14 @@ public interface ReplicaHost {
     /** False if a recovery may have given this server up. */
     boolean mayWrite(Replica replica);
 
-    /** Whether writes that only this server and that one hold may be acknowledged. If not, leaders are woken once they may. */
-    boolean mayAcknowledgeWith(long partner);
+    /** Whether two servers must be recorded as a pair before they commit a write that a third lacks. */
+    boolean hasPairReports();
+
+    /** Whether this server and that node are recorded as a pair. If not, it reports them, and wakes the leaders once they are. */
+    boolean mayCommitWith(long partner);
+
+    /** Whether enough servers to record a pair have been heard just now. */
+    boolean reachesRecorders();
 
     /** How far the disks of the replica's voters have got. */
     List<DiskProgress> progressOfVoters(Replica replica);

@@ -73,7 +73,9 @@ final class RoleTracker {
     }
 
     void tick(long nowNanos) {
-        if (raft.isLeader() && leadership().isEmpty() && (peers.shouldHandOver() || replica.isStalledForRows())) {
+        if (raft.isLeader()
+                && leadership().isEmpty()
+                && (peers.shouldHandOver() || replica.isStalledForRows() || replica.pairGate.shouldHandOver())) {
             handOverUnbegun();
         }
         if (raft.leader() != 0) {
