@@ -193,7 +193,7 @@ public final class RollbackDetector {
 
     /**
      * Runs just before the disk is confirmed, if nobody can say for how long this server went on after its last sync. That
-     * is so if a voter is silent and no peer has run throughout. It is also so if it has no peer, or if a fellow voter
+     * is so if a voter is silent and no peer has run throughout. It is also so if it is a sole voter, or if a fellow voter
      * is starting too, since the two may have been a majority.
      */
     public void onConfirmedWithoutContinuity(Runnable action) {
@@ -632,8 +632,7 @@ public final class RollbackDetector {
         boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
                 || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers))))) {
-            boolean lostWithOthers = peers.all().isEmpty() || !Collections.disjoint(required, starting);
-            if ((!firstHand && !unheard.isEmpty()) || lostWithOthers) {
+            if ((!firstHand && !unheard.isEmpty()) || peers.mayHaveBeenMajority(self, starting)) {
                 withoutContinuity.run();
             }
             verdict = Verdict.CONFIRMED;

@@ -139,7 +139,7 @@ class RollbackDetectorTest {
             servers.stream()
                     .filter(other -> other.id != id && !stranger && !other.stranger)
                     .forEach(other -> others.add(other.id));
-            return new DiskPeers(others, Set.of());
+            return new DiskPeers(others, Set.of(), List.of());
         }
 
         @Override
