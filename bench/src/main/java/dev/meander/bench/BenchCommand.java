@@ -43,6 +43,7 @@ import picocli.CommandLine.Option;
             MergeCommand.class,
             VerifyCommand.class,
             StreamCommand.class,
+            FeedCommand.class,
             FloorCommand.class,
             PeersCommand.class,
             PlacementCommand.class

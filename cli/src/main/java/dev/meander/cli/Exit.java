@@ -13,6 +13,7 @@ final class Exit {
     static final int OUTCOME_UNKNOWN = 6;
     static final int UNAUTHORIZED = 7;
     static final int BAD_ROWS = 8;
+    static final int CURSOR_EXPIRED = 9;
 
     private Exit() {}
 
@@ -21,6 +22,7 @@ final class Exit {
             case INVALID, TOO_LARGE -> INVALID;
             case NOT_FOUND -> NOT_FOUND;
             case CONFLICT -> CONFLICT;
+            case CURSOR_EXPIRED -> CURSOR_EXPIRED;
             case OVERLOADED, UNAVAILABLE -> UNAVAILABLE;
             case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
             case UNAUTHORIZED -> UNAUTHORIZED;

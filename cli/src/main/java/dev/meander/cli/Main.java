@@ -46,6 +46,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SearchCommands.Near.class,
             SearchCommands.Box.class,
             SearchCommands.Within.class,
+            ChangesCommand.class,
             LayerCommands.Layers.class,
             LayerCommands.Drop.class,
             ImportCommand.class,

@@ -168,7 +168,7 @@ final class SearchCommands {
             return Search.circle(lat, lon, meters(radius));
         }
 
-        private static double meters(String text) {
+        static double meters(String text) {
             Matcher parts = DISTANCE.matcher(text.toLowerCase(Locale.ROOT));
             if (!parts.matches()) {
                 throw new IllegalArgumentException(

@@ -63,6 +63,24 @@ class CommandsTest {
     }
 
     @Test
+    void changesGoOnFromTheirCursorFile() {
+        Path cursor = dir.resolve("cursor");
+        in("followed", "put", "a", 1, 2, "first").ok();
+        assertThat(in("followed", "changes", "--snapshot", "--cursor-file", cursor)
+                        .ok()
+                        .out())
+                .matches("put\tfollowed\ta\t\\d+\t1.0\t2.0\tfirst\n");
+
+        in("followed", "put", "b", -50, 2).ok();
+        in("followed", "delete", "a").ok();
+        Run next = in("followed", "changes", "--snapshot", "--cursor-file", cursor, "--circle", 1, 2, "1km", "--json");
+        assertThat(next.ok().out())
+                .startsWith("{\"op\":\"delete\",\"layer\":\"followed\",\"id\":\"a\"")
+                .hasLineCount(1);
+        in("followed", "changes", "--cursor-file", cursor).exits(Exit.INVALID, "another area");
+    }
+
+    @Test
     void fieldsKeepTheirDigitsAndTypesThroughExportAndImport() {
         String fields = "\"fields\":{\"n\":-9007199254740993,\"t\":\"12345\"}";
         in("owned", "put", "a", 1, 2, "-f", "n=-9007199254740993", "-f", "t=\"12345\"")

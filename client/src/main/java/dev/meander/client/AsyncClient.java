@@ -265,10 +265,18 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
+    /** The feed's next page. If it fails with anything but {@code CURSOR_EXPIRED} or {@code INVALID}, the same call can be made again. */
+    public CompletableFuture<ChangePage> changes(Feed feed) {
+        return checked(() -> call(feed.poll()));
+    }
+
     /** Completes once the client has a map of the whole cluster. Calls need not wait for it. */
     public CompletableFuture<Void> ready() {
         CompletableFuture<Void> future = new CompletableFuture<>();
-        loops.first().open(future::completeExceptionally, scope -> new AwaitMap(scope, future).resume());
+        loops.first()
+                .open(
+                        future::completeExceptionally,
+                        scope -> new AwaitMap(scope, () -> scope.end(() -> future.complete(null))).resume());
         return future;
     }
 

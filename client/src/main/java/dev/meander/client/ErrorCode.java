@@ -13,7 +13,9 @@ public enum ErrorCode {
     OVERLOADED,
     UNAVAILABLE,
     /** The wait ran out. The write happens wholly or not at all. */
-    OUTCOME_UNKNOWN;
+    OUTCOME_UNKNOWN,
+    /** A feed cannot go on from its cursor without a gap. */
+    CURSOR_EXPIRED;
 
     /** The name in HTTP replies, such as {@code too_large}. */
     public String label() {

@@ -171,6 +171,10 @@ public final class MeanderClient implements AutoCloseable {
         read(async.export(layers, slice, slices), onPage);
     }
 
+    public ChangePage changes(Feed feed) {
+        return await(() -> async.changes(feed));
+    }
+
     public <T> T readMap(Function<ClusterMap, T> reader) {
         await(async::ready);
         return await(() -> async.readMap(reader));

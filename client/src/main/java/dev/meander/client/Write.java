@@ -46,7 +46,7 @@ public final class Write {
                 WriteSpec.NO_VALUE,
                 Condition.NONE,
                 0,
-                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0)));
+                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0, true)));
     }
 
     public static Write delete(String layer, String id) {
@@ -92,7 +92,8 @@ public final class Write {
                 UnsafeByteOperations.unsafeWrap(attributes),
                 spec.extras.patch(),
                 spec.extras.where(),
-                spec.extras.ttlMillis()));
+                spec.extras.ttlMillis(),
+                spec.extras.foldable()));
     }
 
     /** The item is deleted this long after the write. Without it, a put leaves the item for good, and a patch keeps its time. */
@@ -105,7 +106,8 @@ public final class Write {
                 spec.extras.attributes(),
                 spec.extras.patch(),
                 spec.extras.where(),
-                ttl.plusNanos(999_999).toMillis()));
+                ttl.plusNanos(999_999).toMillis(),
+                spec.extras.foldable()));
     }
 
     /** As {@link #ttl}, for a number from outside. */
@@ -163,6 +165,15 @@ public final class Write {
         return where(Checks.valid(() -> spec.extras.where().and(field, operator, value)));
     }
 
+    /**
+     * A put that waits in this client behind another write of its item is normally folded into the next put, and never
+     * sent. This one is always sent, so that a {@link Feed} shows it. One item then takes one write for each round trip.
+     */
+    public Write unfolded() {
+        Extras extras = spec.extras;
+        return with(new Extras(extras.attributes(), extras.patch(), extras.where(), extras.ttlMillis(), false));
+    }
+
     public String layer() {
         return spec.name.layer();
     }
@@ -177,7 +188,8 @@ public final class Write {
     }
 
     private Write where(Filter where) {
-        return with(new Extras(spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis()));
+        return with(new Extras(
+                spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis(), spec.extras.foldable()));
     }
 
     private Write with(Extras other) {
@@ -192,7 +204,8 @@ public final class Write {
                         spec.extras.attributes(),
                         change.apply(spec.extras.patch().toBuilder()).build(),
                         spec.extras.where(),
-                        spec.extras.ttlMillis());
+                        spec.extras.ttlMillis(),
+                        spec.extras.foldable());
     }
 
     private void checkNotDelete(String what) {

@@ -28,6 +28,10 @@ public final class RequestLimits {
                         ? atMost(MAX_LAYERS, "layers")
                         : request.getQuery().getSpansCount() > MAX_SPANS ? atMost(MAX_SPANS, "spans") : null;
             case SCAN -> request.getScan().getLayersCount() > MAX_LAYERS ? atMost(MAX_LAYERS, "layers") : null;
+            case HISTORY ->
+                request.getHistory().getLayersCount() > MAX_LAYERS
+                        ? atMost(MAX_LAYERS, "layers")
+                        : request.getHistory().getSpansCount() > MAX_SPANS ? atMost(MAX_SPANS, "spans") : null;
             case FETCH -> request.getFetch().getPlacesCount() > MAX_PLACES ? atMost(MAX_PLACES, "places") : null;
             case WRITE -> request.getWrite().getWritesCount() > MAX_WRITES ? atMost(MAX_WRITES, "writes") : null;
             case INSERT ->

@@ -23,6 +23,7 @@ import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
 import dev.meander.server.control.ControlState;
 import dev.meander.server.drop.DropService;
+import dev.meander.server.feed.HistoryService;
 import dev.meander.server.ground.Departures;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
@@ -35,6 +36,7 @@ import dev.meander.server.query.QueryService;
 import dev.meander.server.query.ScanService;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.store.SavedState;
 import dev.meander.server.recovery.RecoveryService;
@@ -85,6 +87,7 @@ public final class Node {
     private final QueryService reads;
 
     private final ScanService scans;
+    private final HistoryService feeds;
     private final StepService steps;
     private final WriteService writes;
     private final LocateService locator;
@@ -121,11 +124,18 @@ public final class Node {
         Owner stopping = stopFirst(owner);
         this.services = shared;
         Departures departures = new Departures(config.settings().memoryBytes());
+        HistoryLog history = new HistoryLog(shared, disk, saved.feedHistory());
         this.replicas = new Replicas(
-                shared, disk, saved, (span, meta) -> newState(shared, departures, span, meta), stopping::refuse);
+                shared,
+                disk,
+                saved,
+                history,
+                (span, meta) -> newState(shared, departures, history, span, meta),
+                stopping::refuse);
         this.queries = new Queries(shared, replicas);
         this.reads = queries.serviceOn(loop, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
+        this.feeds = new HistoryService(shared, replicas);
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
@@ -235,6 +245,7 @@ public final class Node {
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
         barriers.tick();
+        feeds.tick(loop.nanos());
         relay.tick(loop.nanos());
         cluster.tick();
         maps.tick();
@@ -277,6 +288,7 @@ public final class Node {
     private void dispatch(Message message, Caller reply) {
         switch (message.getBodyCase()) {
             case SCAN -> scans.handle(message.getScan(), reply.arrivedNanos(), reply);
+            case HISTORY -> feeds.handle(message.getHistory(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case STEP -> steps.handle(message.getStep(), reply);
@@ -305,9 +317,10 @@ public final class Node {
         }
     }
 
-    private static RangeState newState(Services services, Departures departures, Span span, RangeMeta meta) {
+    private static RangeState newState(
+            Services services, Departures departures, HistoryLog history, Span span, RangeMeta meta) {
         return switch (RangeKind.of(span.start())) {
-            case GROUND -> new GroundState(span, meta, services.counters(), departures);
+            case GROUND -> new GroundState(span, meta, services.counters(), departures, history);
             case HOME -> new HomeState(span, meta);
             case CONTROL -> new ControlState(meta, services.map());
         };

@@ -99,7 +99,7 @@ final class Relay {
     }
 
     private static boolean hasRows(Message answer) {
-        return answer.hasQueryReply() || answer.hasFetchReply() || answer.hasScanReply();
+        return answer.hasQueryReply() || answer.hasFetchReply() || answer.hasScanReply() || answer.hasHistoryReply();
     }
 
     /**
@@ -118,6 +118,7 @@ final class Relay {
             case QUERY -> own.setQuery(request.getQuery()).setNewLease(request.getNewLease());
             case FETCH -> own.setFetch(request.getFetch()).setNewLease(request.getNewLease());
             case SCAN -> own.setScan(request.getScan());
+            case HISTORY -> own.setHistory(request.getHistory());
             // Only the far server checks which of these a sender may make.
             case CONTROL -> sender == Link.Access.PEER ? own.setControl(request.getControl()) : null;
             default -> null;

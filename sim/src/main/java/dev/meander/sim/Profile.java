@@ -89,6 +89,7 @@ record Profile(
                 new Bend(Setting.REPAIR_MS, 0.7, 1000, 15_000),
                 new Bend(Setting.ZONE_REPAIR_MS, 1, 5000, 60_000),
                 new Bend(Setting.MERGE_MS, 0.6, 100, 10_000),
+                new Bend(Setting.HISTORY_RETENTION_MS, 0.1, 1000, 20_000),
                 new Bend(Setting.CONFIRM_MS, 0.5, 100, 3000))) {
             if (world.chance(bend.chance)) {
                 long value = bend.low == bend.high ? bend.low : world.between(bend.low, bend.high);

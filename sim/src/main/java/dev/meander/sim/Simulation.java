@@ -9,6 +9,7 @@ import dev.meander.server.config.Settings;
 import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Disaster;
 import dev.meander.sim.cluster.Fault;
+import dev.meander.sim.cluster.Feeds;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Meddler;
@@ -40,6 +41,9 @@ public final class Simulation {
     /** Of the runs with faults, one in so many takes snapshots of all disks within a barrier, and ends by restoring them. */
     private static final int ONE_DRILL_IN = 7;
 
+    /** One run in so many has consumers of the change feed. */
+    private static final int ONE_FOLLOWED_IN = 3;
+
     /** The failure is null when every check passed. */
     public record Result(
             long seed,
@@ -65,7 +69,11 @@ public final class Simulation {
         Throwable failure = null;
         try {
             new Simulation(world)
-                    .run(seed % ONE_UPGRADE_IN == 0, seed % ONE_DROPPING_IN == 3, seed % ONE_DRILL_IN == 2);
+                    .run(
+                            seed % ONE_UPGRADE_IN == 0,
+                            seed % ONE_DROPPING_IN == 3,
+                            seed % ONE_DRILL_IN == 2,
+                            seed % ONE_FOLLOWED_IN == 1);
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -74,7 +82,7 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run(boolean upgrading, boolean dropping, boolean drilling) {
+    private void run(boolean upgrading, boolean dropping, boolean drilling, boolean followed) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -119,6 +127,10 @@ public final class Simulation {
                 cluster.history.demandOneCut();
             }
         }
+        Feeds feeds = new Feeds(cluster);
+        if (followed) {
+            feeds.start(workload.towns(), profile.durationNanos() / 2, calm);
+        }
         meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
@@ -141,11 +153,12 @@ public final class Simulation {
         }
         world.runFor(world.between(MILLIS, profile.faultGapNanos()));
         workload.stop();
+        feeds.stop();
         meddler.stop();
         nemesis.repairAll();
         leases.stop();
         world.trace(() -> "FAULTS END");
-        new Aftermath(cluster, routing).check(workload.towns(), frayed, () -> {
+        new Aftermath(cluster, routing).check(workload.towns(), feeds, frayed, () -> {
             routing.stop();
             if (disastrous) {
                 disaster.strike();

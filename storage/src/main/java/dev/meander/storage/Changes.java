@@ -62,6 +62,7 @@ public final class Changes {
     /** They come after all other changes. */
     final List<StagedRun> staged = new ArrayList<>(0);
 
+    private final List<HistoryEdit> history = new ArrayList<>(0);
     private int rows;
     private long bytes;
     private long liveBytes;
@@ -122,6 +123,16 @@ public final class Changes {
 
     public void deleteRecord(long id) {
         add(0, target -> target.setRecord(id, null));
+    }
+
+    public void editHistory(HistoryEdit edit) {
+        history.add(edit);
+        bytes += STEP_BYTES
+                + (edit instanceof HistoryEdit.Append append ? append.bytes().remaining() : 0);
+    }
+
+    public List<HistoryEdit> historyEdits() {
+        return history;
     }
 
     /** Copies the other's changes, which must all be of rows, and leaves it empty for further use. */

@@ -108,6 +108,9 @@ public interface Disk extends BlockGuide {
      */
     <T extends RowReader> void readStored(List<Span> spans, T reader, Consumer<T> done, Runnable damaged);
 
+    /** Reads from the history file, as durable checkpoints have left it. Any of the bytes may be wrong, so the caller must check them. */
+    void readHistory(long offset, int length, Consumer<byte[]> done);
+
     /** The memory that the indexes of the blocks take. */
     long indexBytes();
 

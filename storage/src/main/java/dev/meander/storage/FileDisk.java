@@ -37,6 +37,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Reporter reporter;
     private final Space space;
     private final Store store;
+    private final HistoryFile history;
     private final Segments segments;
     private final Log log;
     private final Workers workers;
@@ -62,6 +63,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.reporter = reporter;
         space = new Space(folder.root().resolve("ballast"), reporter);
         workers = new Workers(reporter);
+        history = new HistoryFile(folder.data(), space);
         folder.createIfAbsent(medium);
         // All is read before anything is changed, so a folder that is refused stays as it was.
         StoredData stored = new StoredData(folder.data(), medium, readOnly);
@@ -190,6 +192,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         CompletableFuture<Long> position = log.barrier();
         workers.onStoreThread(() -> {
             Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position, this::whileLogIsBusy));
+            history.write(changes.historyEdits());
             store.write(changes, checkpoint);
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));
@@ -221,6 +224,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public <T extends RowReader> void readDurable(Span span, T reader, Consumer<T> done, Runnable damaged) {
         store.readDurable(span, reader, () -> done.accept(reader), damaged);
+    }
+
+    @Override
+    public void readHistory(long offset, int length, Consumer<byte[]> done) {
+        workers.readBlocks(() -> {
+            byte[] bytes = history.read(offset, length);
+            reporter.deliver(List.of(() -> done.accept(bytes)));
+        });
     }
 
     @Override

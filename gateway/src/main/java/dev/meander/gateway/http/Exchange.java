@@ -50,7 +50,7 @@ final class Exchange {
     final HttpConnection connection;
 
     private final HttpRequest request;
-    private final long startNanos = System.nanoTime();
+    private long startNanos = System.nanoTime();
     private @Nullable Target target;
     private @Nullable Route route;
     private @Nullable Bytes body;
@@ -134,6 +134,11 @@ final class Exchange {
     /** For the log of slow calls, where the target does not name them. */
     void setLayers(List<String> layers) {
         this.layers = layers;
+    }
+
+    /** For a call that was asked to wait, and so has not been slow. */
+    void restartTiming() {
+        startNanos = System.nanoTime();
     }
 
     boolean wantsBody() {

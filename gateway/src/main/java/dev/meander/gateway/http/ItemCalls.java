@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Reading and writing items by name. */
 final class ItemCalls {
@@ -65,12 +66,14 @@ final class ItemCalls {
     }
 
     static void batch(Exchange exchange) {
+        UnaryOperator<Write> folding = folding(exchange.target());
         exchange.target().refuseOthers();
         List<WriteFields.Entry> entries = WriteFields.batch(exchange.takeBody());
         exchange.reserve((long) RESULT_BYTES * entries.size());
         List<Write> writes = entries.stream()
                 .map(WriteFields.Entry::write)
                 .filter(Objects::nonNull)
+                .map(folding)
                 .toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
         exchange.reply(exchange.connection
@@ -104,9 +107,14 @@ final class ItemCalls {
         fields.require(target.flag("if_absent", false), Write::ifAbsent);
         fields.require(target.flag("if_present", false), Write::ifPresent);
         fields.requireAll(target.all("where"));
+        UnaryOperator<Write> folding = folding(target);
         target.refuseOthers();
-        Write write = fields.toWrite(op, layer(target), id(target));
+        Write write = folding.apply(fields.toWrite(op, layer(target), id(target)));
         return exchange.connection.change(client -> client.write(write));
+    }
+
+    private static UnaryOperator<Write> folding(Target target) {
+        return target.flag("fold", true) ? UnaryOperator.identity() : Write::unfolded;
     }
 
     /** With only the start of its value. A UTF-8 character has up to three bytes after its first, and is never cut. */

@@ -41,6 +41,7 @@ final class Refusal extends RuntimeException {
             case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case CONFLICT -> HttpResponseStatus.CONFLICT;
+            case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;

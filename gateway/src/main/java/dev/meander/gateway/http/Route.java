@@ -65,6 +65,8 @@ record Route(
                 of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
                 of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
                 of("batch", HttpMethod.POST, "v1/batch", Access.WRITE, ItemCalls::batch),
+                of("changes", HttpMethod.GET, "v1/changes", Access.READ, FeedCalls::changes),
+                of("changes", HttpMethod.POST, "v1/changes", Access.READ, FeedCalls::changesWithBody),
                 of("status", HttpMethod.GET, "v1/status", Access.READ, OperatorCalls::status),
                 of("metrics", HttpMethod.GET, "metrics", Access.READ, OperatorCalls::metrics),
                 of("health", HttpMethod.GET, "healthz", null, OperatorCalls::health),

@@ -119,7 +119,7 @@ final class SearchCalls {
         return target.has("radius_m") ? search.within(target.number("radius_m")) : search;
     }
 
-    private static int limit(String text) {
+    static int limit(String text) {
         Long limit = Longs.tryParse(text);
         if (limit == null || limit < 1 || limit > Integer.MAX_VALUE) {
             throw invalid("limit must be a whole number from 1 up, not " + Errors.quote(text));

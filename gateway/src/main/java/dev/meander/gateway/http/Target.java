@@ -46,11 +46,9 @@ final class Target {
             for (String pair : uri.substring(mark + 1).replace('+', ' ').split("&", -1)) {
                 if (!pair.isEmpty()) {
                     int equals = pair.indexOf('=');
-                    parameters
-                            .computeIfAbsent(
-                                    decode("the query", equals < 0 ? pair : pair.substring(0, equals)),
-                                    name -> new ArrayList<>(1))
-                            .add(equals < 0 ? "" : decode("the query", pair.substring(equals + 1)));
+                    add(
+                            decode("the query", equals < 0 ? pair : pair.substring(0, equals)),
+                            equals < 0 ? "" : decode("the query", pair.substring(equals + 1)));
                 }
             }
         }
@@ -71,6 +69,11 @@ final class Target {
         return segments.size() > 2 && segments.get(1).equals("layers")
                 ? List.of(segments.get(2))
                 : parameters.getOrDefault("layer", List.of());
+    }
+
+    /** For one that has come in the body. */
+    void add(String name, String value) {
+        parameters.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
     }
 
     boolean has(String name) {

@@ -48,13 +48,17 @@ public final class ItemsJson {
     /** One item by itself. */
     public static byte[] item(Item item, Style style) {
         ItemsJson json = new ItemsJson(style, new Bytes());
-        json.open(item.layer());
-        Strings.add(json.out, item.id());
-        json.position(item.lat(), item.lon());
-        json.content(item.version(), item.value(), 0, item.value().length);
-        json.attributes(item.fields(), item.timeLeft());
-        json.close(item.lat(), item.lon());
+        json.add(item);
         return json.out.take();
+    }
+
+    void add(Item item) {
+        open(item.layer());
+        Strings.add(out, item.id());
+        position(item.lat(), item.lon());
+        content(item.version(), item.value(), 0, item.value().length);
+        attributes(item.fields(), item.timeLeft());
+        close(item.lat(), item.lon());
     }
 
     public void begin() {

@@ -13,6 +13,7 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
+import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.storage.Changes;
@@ -74,6 +75,7 @@ public final class GroundState implements RangeState {
     private final ErasedDrops erased;
 
     private final RestoreFence fence;
+    private final RangeHistory history;
 
     /** In the entry that is being applied. */
     private int forwardBytes;
@@ -84,7 +86,14 @@ public final class GroundState implements RangeState {
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link NewItemFilter}. */
     private boolean blind;
 
-    public GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
+    /** Its history goes nowhere. */
+    GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
+        this(span, meta, counters, departures, _ -> {});
+    }
+
+    public GroundState(
+            Span span, RangeMeta meta, Counters counters, Departures departures, RangeHistory.Log historyLog) {
+        this.history = new RangeHistory(meta.getHistory(), historyLog);
         this.span = span;
         this.counters = counters;
         this.departures = departures;
@@ -352,6 +361,7 @@ public final class GroundState implements RangeState {
         if (command.hasRestore()) {
             return fence.take(command.getRestore());
         }
+        history.begin(command.getHistory(), span);
         if (command.hasDrop()) {
             DropStep step = command.getDrop();
             erased.add(step);
@@ -359,7 +369,13 @@ public final class GroundState implements RangeState {
             if (step.getDrop().getLayer().equals(LayerNames.RESTORE)) {
                 fence.endUpTo(erasure.highestVersion());
             }
-            return erase(erasure, changes);
+            long before = index().count();
+            DropStepReply reply = erase(erasure, changes);
+            // So a step that comes again, after the layer has new items, leaves no record.
+            if (index().count() < before) {
+                history.dropped(step, span);
+            }
+            return reply;
         }
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
@@ -413,6 +429,7 @@ public final class GroundState implements RangeState {
         changes.putRow(key, name.bytes(), row);
         pages.changedAbsent(changes.number());
         if (first) {
+            history.arrived(name, step, row);
             items++;
             bytes += row.length - Rows.HEADER_BYTES;
         }
@@ -482,6 +499,11 @@ public final class GroundState implements RangeState {
             return Result.BELOW_FLOOR;
         }
         byte[] row = GroundRows.of(name, step);
+        history.arrived(name, step, row);
+        if (held != 0 && history.records(name)) {
+            history.removed(
+                    name, step, cell, requireNonNull(pages.indexAt(cell, name).get(cell, name)));
+        }
         pages.put(cell, name, row, changes.number());
         changes.putRow(name.groundKey(cell), name.bytes(), row);
         return Result.ARRIVED;
@@ -509,6 +531,7 @@ public final class GroundState implements RangeState {
         }
         notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
         departures.add(cell, name, row, step.getVersion());
+        history.removed(name, step, cell, row);
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());
     }
@@ -532,6 +555,7 @@ public final class GroundState implements RangeState {
     @Override
     public void save(Changes changes) {
         notes.save(changes);
+        history.save(changes);
     }
 
     private void recount() {
@@ -547,7 +571,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return erased.describe(fence.describe(RangeMeta.newBuilder()))
+        return erased.describe(fence.describe(history.describe(RangeMeta.newBuilder())))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(lastNote)
@@ -556,6 +580,11 @@ public final class GroundState implements RangeState {
                 .setFloorWhenLost(floorWhenLost)
                 .setNotesAtStart(notesAtStart)
                 .build();
+    }
+
+    @Override
+    public RangeHistory history() {
+        return history;
     }
 
     @Override
@@ -682,7 +711,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeState splitOff(Key from, Changes changes) {
-        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters, departures);
+        GroundState right = new GroundState(new Span(from, span.end()), meta(), counters, departures, history.log());
         boolean resident = splitSampler == null || !splitSampler.hasPart(from);
         span = new Span(span.start(), from);
         pageReads.cancel();

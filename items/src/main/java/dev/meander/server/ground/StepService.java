@@ -130,7 +130,8 @@ public final class StepService {
             return;
         }
         Leadership leader = replica.leadership().orElse(null);
-        if (leader != null && leader.holdWhileFrozen(() -> replicas.beforeFlush(() -> take(range, calls)))) {
+        Runnable again = () -> replicas.beforeFlush(() -> take(range, calls));
+        if (leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again))) {
             return;
         }
         if (leader == null) {

@@ -29,6 +29,7 @@ final class ScanPage implements Disk.RowReader {
     private final Filter where;
     private final RowPage page;
     private long unreadBytes;
+    private long rowsLeft;
     private Key lastKey;
     private byte[] lastName;
 
@@ -42,6 +43,7 @@ final class ScanPage implements Disk.RowReader {
         this.where = Filter.of(request.getWhere());
         this.page = new RowPage(bytes);
         this.unreadBytes = (long) MAX_READ_PAGES * bytes;
+        this.rowsLeft = request.getLimit() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(request.getLimit());
         this.lastKey = span.start();
         this.lastName = after;
     }
@@ -58,12 +60,13 @@ final class ScanPage implements Disk.RowReader {
                 && (layers.isEmpty() || layers.contains(new ItemName(name).layer()))
                 && where.matches(value, Rows.attributesAt(value), value.length)) {
             page.add(name, value);
+            rowsLeft--;
         }
     }
 
     @Override
     public boolean isFull() {
-        return page.isFull() || unreadBytes <= 0;
+        return page.isFull() || unreadBytes <= 0 || rowsLeft == 0;
     }
 
     ScanReply.Builder reply() {

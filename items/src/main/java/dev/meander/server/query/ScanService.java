@@ -113,8 +113,11 @@ public final class ScanService {
                             services.counters().count(SCANS);
                             reply.accept(services.clusterTime()
                                     .tell(Message.newBuilder())
-                                    .setScanReply(
-                                            page.reply().setRange(replica.id()).setIndex(index)));
+                                    .setScanReply(page.reply()
+                                            .setRange(replica.id())
+                                            .setIndex(index)
+                                            .setHistoryTime(
+                                                    replica.state().history().lastTime())));
                         },
                         refuse);
     }

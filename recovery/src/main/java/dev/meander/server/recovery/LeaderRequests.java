@@ -21,6 +21,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
+import dev.meander.wire.HistoryMark;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.Message;
@@ -188,7 +189,9 @@ final class LeaderRequests {
                     .filter(step -> span.contains(StepService.keyOf(step)))
                     .forEach(steps::addSteps);
             propose(
-                    Command.newBuilder().setSteps(steps),
+                    Command.newBuilder()
+                            .setSteps(steps)
+                            .setHistory(HistoryMark.newBuilder().setMends(true)),
                     result -> answer.setStepped((StepReply.Builder) requireNonNull(result)));
         }
 

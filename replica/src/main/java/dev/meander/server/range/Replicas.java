@@ -23,6 +23,8 @@ import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.core.SplitPolicy;
 import dev.meander.server.range.health.Quarantine;
 import dev.meander.server.range.health.SyncMonitor;
+import dev.meander.server.range.history.ClockCeilings;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.range.lifecycle.Lifecycle;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
 import dev.meander.server.range.lifecycle.SplitMergeApplier;
@@ -91,6 +93,8 @@ public final class Replicas {
     private final Quarantine quarantine = new Quarantine();
     public final LoadEstimator loadEstimator;
     public final PostRestartRetention postRestartRetention;
+    public final HistoryLog history;
+    public final ClockCeilings ceilings;
     private final SnapshotSender snapshotSender;
 
     private final SnapshotReceiver snapshotReceiver;
@@ -108,7 +112,12 @@ public final class Replicas {
 
     /** {@code refuse} stops the server for good, with a message for the operator. */
     public Replicas(
-            Services services, Disk disk, SavedState saved, RangeState.Factory states, Consumer<String> refuse) {
+            Services services,
+            Disk disk,
+            SavedState saved,
+            HistoryLog history,
+            RangeState.Factory states,
+            Consumer<String> refuse) {
         this.services = services;
         this.states = states;
         this.guide = disk;
@@ -126,6 +135,8 @@ public final class Replicas {
         this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
         this.syncMonitor = new SyncMonitor(services.loop(), intervals, persistence.work);
         this.disk = disk;
+        this.history = history;
+        this.ceilings = new ClockCeilings(services, saved.feedHistory());
         this.logBudget = new LogBudget(services.settings(), persistence::isLogBehind);
         this.peers = new Peers(services, intervals, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
@@ -154,6 +165,7 @@ public final class Replicas {
                 residency,
                 rollback,
                 new Remnants(services, disk, persistence, saved.remnants()),
+                history,
                 this::redeliver);
         this.parallelApply = new ParallelApply(
                 services.loop(),
@@ -290,6 +302,7 @@ public final class Replicas {
         }
         stepDownIfCutOff(now);
         peers.heard(batch, echoNanos, now);
+        ceilings.heard(batch.getFrom(), batch.getClockCeiling(), now);
         if (confirmed()) {
             inbox.deliver(batch);
         }
@@ -396,6 +409,7 @@ public final class Replicas {
                 }
             }
             residency.tick(now);
+            raiseCeilingIfDue();
         }
         if (confirmed()) {
             quarantine.outside(all().stream().map(Replica::span)).forEach(lifecycle::erase);
@@ -404,7 +418,16 @@ public final class Replicas {
         inbox.tick(now);
         snapshotReceiver.tick(now);
         keptOnFullDisk.tick(now);
+        history.tick(persistence.changes(), persistence.durableNumber());
         persistence.tick(now);
+    }
+
+    private void raiseCeilingIfDue() {
+        if (ceilings.isDue()
+                && overlapping(Span.GROUND).stream()
+                        .anyMatch(replica -> replica.state().history().layers() != 0)) {
+            persistence.whenDurable(persistence.changes().number(), ceilings.raise(persistence.changes()));
+        }
     }
 
     private void tick(Replica replica, long nowNanos, boolean evenIfIdle) {
@@ -585,6 +608,7 @@ public final class Replicas {
 
         @Override
         public void sign(PeerBatch.Builder batch) {
+            batch.setClockCeiling(ceilings.own());
             rollback.sign(
                     batch.setDiskSlow(syncMonitor.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
         }

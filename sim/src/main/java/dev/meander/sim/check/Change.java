@@ -50,6 +50,9 @@ public final class Change {
 
     boolean existed;
 
+    /** Its client must send it, even if a later put makes it needless. */
+    public boolean unfolded;
+
     /** It stands for its layer's drop: a delete whose version nobody learns. */
     boolean drop;
 

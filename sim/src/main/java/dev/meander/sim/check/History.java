@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.meander.client.Hit;
+import dev.meander.client.ItemChange;
 import dev.meander.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     private final Map<Name, Timeline> items = new LinkedHashMap<>();
     private final List<Read> reads = new ArrayList<>();
+    private final List<Following> feeds = new ArrayList<>();
+    private boolean unfolding;
     private int lastTag;
     private boolean oneCut;
 
@@ -32,6 +35,7 @@ public final class History {
     public Change begin(
             Name name, @Nullable Point place, int padding, Change.Condition condition, Details details, long now) {
         Change change = new Change(++lastTag, name, place, padding, condition, details, now);
+        change.unfolded = unfolding && lastTag % 8 != 0;
         items.computeIfAbsent(name, Timeline::new).add(change);
         return change;
     }
@@ -50,6 +54,22 @@ public final class History {
         change.version = version;
         change.existed = existed;
         change.end = now;
+    }
+
+    /** For a run with feeds, which owe a put only if it is not folded. */
+    public void unfoldMostWrites() {
+        unfolding = true;
+    }
+
+    /** For a feed whose first call has just ended. */
+    public Following follow(Following.Terms terms, long now) {
+        feeds.add(new Following(terms, now));
+        return feeds.getLast();
+    }
+
+    /** After {@link #check}. Returns how many changes the feeds were owed. */
+    public long checkFeeds() {
+        return feeds.stream().mapToLong(feed -> FeedCheck.check(feed, items)).sum();
     }
 
     public void add(Read read) {
@@ -84,7 +104,17 @@ public final class History {
                 if (timeline == null) {
                     throw new Violation("never written", hit.item() + " came back: " + read);
                 }
-                timeline.observe(hit.item(), read);
+                if (read.question().values()) {
+                    timeline.observe(hit.item(), read);
+                }
+            }
+        }
+        for (Following feed : feeds) {
+            for (ItemChange change : feed.changes) {
+                Timeline timeline = items.get(new Name(change.layer(), change.id()));
+                if (timeline != null && change.item() != null) {
+                    timeline.observe(change.item(), feed);
+                }
             }
         }
         items.values().forEach(Timeline::resolve);

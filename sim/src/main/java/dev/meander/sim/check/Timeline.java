@@ -29,11 +29,8 @@ final class Timeline {
         changes.add(change);
     }
 
-    /** Takes note that a read saw the item. */
-    void observe(Item item, Read read) {
-        if (!read.question().values()) {
-            return;
-        }
+    /** Takes note that a read or a feed saw the item, with its value. */
+    void observe(Item item, Object read) {
         List<Change> like = changes.stream()
                 .filter(change -> change.state.mayBe(item, true))
                 .toList();

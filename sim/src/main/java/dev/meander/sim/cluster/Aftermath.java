@@ -35,19 +35,21 @@ public final class Aftermath {
     }
 
     public void check(List<Town> towns) {
-        check(towns, false, () -> {});
+        check(towns, new Feeds(cluster), false, () -> {});
     }
 
     /** {@code withDetours} adds a {@link DetourCheck} after all others. The finale is outside the history. */
-    public void check(List<Town> towns, boolean withDetours, Runnable finale) {
+    public void check(List<Town> towns, Feeds feeds, boolean withDetours, Runnable finale) {
         try {
             recover(towns);
+            feeds.finish();
             if (withDetours) {
                 new DetourCheck(cluster, towns).run();
             }
         } finally {
             // A wrong answer is the better clue, so it takes the place of any failure that may have followed from it.
             world.count("check.items-owed", cluster.history.check());
+            world.count("check.changes-owed", cluster.history.checkFeeds());
         }
         finale.run();
         cluster.running().forEach(machine -> machine.stop(false));

@@ -41,7 +41,8 @@ public final class ReleasedFields {
 
     /** Of a message that is sent while the cluster version is still the old one. */
     public static void check(Message message, boolean fromClient) {
-        if (fromClient) {
+        // A feed is a new feature, which both builds refuse until the switch.
+        if (fromClient && !message.hasHistory()) {
             walk(message, true);
         } else if (message.hasPeer()) {
             walk(message.getPeer(), false);

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.client.Answer;
 import dev.meander.client.AsyncClient;
+import dev.meander.client.ChangePage;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Feed;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
@@ -174,6 +176,16 @@ public final class SimClient {
         });
     }
 
+    void changes(Feed feed, BiConsumer<@Nullable ChangePage, @Nullable MeanderException> done) {
+        begin(() -> await(client.changes(feed), (page, error) -> {
+            running--;
+            if (error != null && error.code() != ErrorCode.CURSOR_EXPIRED) {
+                failed(error);
+            }
+            done.accept(page, error);
+        }));
+    }
+
     /** Runs the world until the write has ended. Not for use inside an event. */
     public Outcome writeNow(Edit edit) {
         return this.<List<Outcome>>now(done -> write(List.of(edit), done)).getFirst();
@@ -320,6 +332,7 @@ public final class SimClient {
     private static Write toWrite(Change change) {
         Name name = change.name;
         Write write = change.isDelete() ? Write.delete(name.layer(), name.id()) : toPutOrPatch(change);
+        write = change.unfolded ? write.unfolded() : write;
         for (Clause clause : change.details.where()) {
             write = write.where(clause.field(), clause.operator(), clause.value());
         }

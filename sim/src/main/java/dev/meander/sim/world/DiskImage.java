@@ -5,6 +5,8 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
+import dev.meander.storage.HistoryEdit;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,11 +45,15 @@ public final class DiskImage implements Changes.Target {
     /** The keys of blocks that fail their checksum, until they are erased. */
     final SpanSet badBlocks = new SpanSet();
 
+    /** The pieces of the history file, by offset. */
+    private final TreeMap<Long, ByteBuffer> history = new TreeMap<>();
+
     private boolean doubtfulTail;
 
     public DiskImage copy() {
         DiskImage copy = copyRows(Span.ALL);
         copy.records.putAll(records);
+        copy.history.putAll(history);
         copy.batches.addAll(batches);
         copy.lastBatch = lastBatch;
         copy.doubtfulTail = doubtfulTail;
@@ -130,6 +136,18 @@ public final class DiskImage implements Changes.Target {
         return new Span(start, end);
     }
 
+    /** The history file decays. */
+    public void loseHistory() {
+        history.clear();
+    }
+
+    byte[] readHistory(long offset, int length) {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        history.subMap(offset, offset + length)
+                .forEach((at, piece) -> bytes.position((int) (at - offset)).put(piece.duplicate()));
+        return bytes.array();
+    }
+
     void append(long number, byte[] batch) {
         if (number > lastBatch) {
             batches.add(batch);
@@ -139,6 +157,12 @@ public final class DiskImage implements Changes.Target {
 
     void checkpoint(Changes changes, long retiredBatch) {
         changes.replay(this);
+        for (HistoryEdit edit : changes.historyEdits()) {
+            switch (edit) {
+                case HistoryEdit.Append(long offset, ByteBuffer bytes) -> history.put(offset, bytes);
+                case HistoryEdit.Trim(long offset) -> history.headMap(offset).clear();
+            }
+        }
         doubtfulTail = false;
         lastBatch = Math.max(lastBatch, retiredBatch);
         batches.subList(0, batches.size() - (int) (lastBatch - retiredBatch)).clear();

@@ -297,6 +297,15 @@ public final class SimDisk implements Disk {
     }
 
     @Override
+    public void readHistory(long offset, int length, Consumer<byte[]> done) {
+        loop.at(world.now() + duration() / 8 + drive.readNanos, () -> {
+            if (!failed) {
+                done.accept(image.readHistory(offset, length));
+            }
+        });
+    }
+
+    @Override
     public long indexBytes() {
         return drive.indexBytes;
     }

@@ -51,7 +51,8 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
         /** A chase from any note, however old: the item may not have been in the query's answer when that began. */
         OLD_NOTE,
         RETRIES,
-        DEPOSED_LEADER
+        DEPOSED_LEADER,
+        FEED
     }
 
     /** Takes a move's name, and what it changes. */
@@ -73,6 +74,7 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
                 Set.of(),
                 bounds.writes,
                 bounds.forgettings,
+                Records.first(bounds.keys),
                 null);
     }
 
@@ -111,6 +113,9 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
         }
         if (!Collections.disjoint(state.acknowledged(), state.replaced())) {
             return Fault.WRONG_VERSION;
+        }
+        if (state.records().differ()) {
+            return Fault.FEED_DIFFERS;
         }
         int acknowledged = Collections.max(state.acknowledged());
         if (state.ground().stream()
@@ -216,6 +221,9 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
             return new Turn(step, apply(step, next));
         }
         if (answer == Answer.TAKEN) {
+            if (bounds.focus == Focus.FEED) {
+                next.records = next.records.answered(step);
+            }
             if (!step.isLast()) {
                 return next.send(new Step(step.change(), false));
             }
@@ -238,6 +246,10 @@ record MoveModel(Bounds bounds, Set<Rule> rules) {
                 ? slot.arrive(change.version(), rules)
                 : slot.depart(new Note(change.version(), change.to(), next.query != null, slot.item()), rules);
         next.log(step.key(), stepped.slot());
+        boolean changed = stepped.slot().item() != slot.item();
+        if (bounds.focus == Focus.FEED && (changed || !rules.contains(Rule.RECORD_ONLY_CHANGES))) {
+            next.records = next.records.add(step, rules.contains(Rule.STEPS_CARRY_TIME));
+        }
         return stepped.answer();
     }
 

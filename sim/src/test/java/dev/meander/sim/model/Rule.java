@@ -41,7 +41,11 @@ enum Rule {
     /** So is one below the version up to which receipts are forgotten. */
     STAMP_BELOW_FORGOTTEN(Fault.JUDGED_TWICE),
     /** A write's version is above its stamp, so its retries are refused once its receipt is forgotten. */
-    VERSION_ABOVE_STAMP(Fault.JUDGED_TWICE);
+    VERSION_ABOVE_STAMP(Fault.JUDGED_TWICE),
+    /** A step leaves a record in the history only if it changes the row. */
+    RECORD_ONLY_CHANGES(Fault.FEED_DIFFERS),
+    /** A step's answer and the next step carry the clock that gives records their times. */
+    STEPS_CARRY_TIME(Fault.FEED_DIFFERS);
 
     enum Fault {
         /** A replica that may answer shows, or a chase takes, a copy older than an acknowledged write. */
@@ -54,6 +58,8 @@ enum Rule {
         WRONG_VERSION,
         /** A write took effect twice, or after it had been refused. */
         JUDGED_TWICE,
+        /** In the order of their times, the records do not give each acknowledged version once and in order. */
+        FEED_DIFFERS,
         /** No run from some state finishes the change and the query. */
         NEVER_ENDS
     }

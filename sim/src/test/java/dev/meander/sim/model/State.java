@@ -31,6 +31,7 @@ record State(
         Set<Integer> replaced,
         int writesLeft,
         int forgettingsLeft,
+        Records records,
         @Nullable Fault fault) {
 
     /** A key with a range of its own: as its log has it, and at the leased replica that is furthest behind. */
@@ -94,6 +95,7 @@ record State(
         final Set<Integer> replaced;
         int writesLeft;
         int forgettingsLeft;
+        Records records;
 
         @Nullable
         Fault fault;
@@ -110,6 +112,7 @@ record State(
             replaced = new HashSet<>(from.replaced);
             writesLeft = from.writesLeft;
             forgettingsLeft = from.forgettingsLeft;
+            records = from.records;
         }
 
         /** Applies an entry, which is not yet complete. */
@@ -138,6 +141,7 @@ record State(
                 Set.copyOf(next.replaced),
                 next.writesLeft,
                 next.forgettingsLeft,
+                next.records,
                 next.fault);
     }
 }

@@ -7,8 +7,8 @@ import dev.meander.client.Item;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
@@ -20,7 +20,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.ScanRequest;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -108,25 +107,12 @@ public final class Export {
         RowPage.forEach(rows, (name, row) -> {
             if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
                 given.add(name);
-                items.add(item(name, row, baseline.millisAt(name.homeKey())));
+                items.add(StoredRows.item(name, row, baseline.millisAt(name.homeKey())));
             }
         });
         if (!items.isEmpty()) {
             pages.add(items);
         }
-    }
-
-    private static Item item(ItemName name, byte[] row, long nowMillis) {
-        int attributes = Rows.attributesAt(row);
-        return new Item(
-                name.layer(),
-                name.id(),
-                Rows.lat(row, 0),
-                Rows.lon(row, 0),
-                Arrays.copyOfRange(row, attributes - Rows.valueBytes(row, 0), attributes),
-                Rows.version(row, 0),
-                Attributes.fields(row, attributes, row.length),
-                Attributes.timeLeft(row, attributes, row.length, nowMillis));
     }
 
     private boolean isSieved() {

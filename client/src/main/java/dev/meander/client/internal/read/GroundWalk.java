@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -25,7 +26,7 @@ import java.util.function.IntSupplier;
  * is read in key order, and the ranges take turns a page at a time. That spreads the walk over the servers, and
  * likewise an import of what it gives.
  */
-final class GroundWalk extends GroundRead<GroundWalk.Leg> {
+public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
     private static final int MAX_ASKS = 4;
 
     /** Ground that is yet to be read. */
@@ -46,7 +47,7 @@ final class GroundWalk extends GroundRead<GroundWalk.Leg> {
 
     private final ScanRequest question;
     private final IntSupplier room;
-    private final Consumer<ByteString> onRows;
+    private final Consumer<ScanReply> onPage;
     private final Runnable onEnd;
     private final ArrayDeque<Stretch> waiting = new ArrayDeque<>();
     private final List<Stretch> begun = new ArrayList<>();
@@ -56,15 +57,32 @@ final class GroundWalk extends GroundRead<GroundWalk.Leg> {
      * @param room how many more pages {@code onRows} can take
      */
     GroundWalk(Scope scope, ScanRequest question, IntSupplier room, Consumer<ByteString> onRows, Runnable onEnd) {
-        super(scope, new Trace());
-        this.question = question;
-        this.room = room;
-        this.onRows = onRows;
-        this.onEnd = onEnd;
+        this(scope, question, room, onEnd, page -> onRows.accept(page.getRows()));
         List<Span> spans = HomeTour.cut(Span.GROUND, cluster.map);
         // Neighbours mostly share their servers.
         Collections.shuffle(spans, new Random(cluster.loop.random().nextLong()));
         spans.forEach(span -> waiting.add(new Stretch(span, ScanReply.getDefaultInstance())));
+    }
+
+    private GroundWalk(
+            Scope scope, ScanRequest question, IntSupplier room, Runnable onEnd, Consumer<ScanReply> onPage) {
+        super(scope, new Trace());
+        this.question = question;
+        this.room = room;
+        this.onPage = onPage;
+        this.onEnd = onEnd;
+    }
+
+    /** Reads only the span's next page. {@code before} is the reply that ended where it starts, if any. */
+    public static void readPage(
+            Scope scope, ScanRequest question, Span span, ScanReply before, Consumer<ScanReply> then) {
+        AtomicInteger room = new AtomicInteger(1);
+        GroundWalk walk = new GroundWalk(scope, question, room::get, () -> {}, page -> {
+            room.set(0);
+            then.accept(page);
+        });
+        walk.waiting.add(new Stretch(span, before));
+        walk.resume();
     }
 
     @Override
@@ -123,7 +141,7 @@ final class GroundWalk extends GroundRead<GroundWalk.Leg> {
         }
         cluster.outages.served(stretch.span.start());
         progressed(true);
-        onRows.accept(reply.getRows());
+        onPage.accept(reply);
     }
 
     @Override

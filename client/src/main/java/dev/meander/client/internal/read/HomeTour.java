@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Puts one question about its counts to each home. Homes never merge, so every border in the map, however old, is still
  * where some home starts.
  */
-final class HomeTour {
+public final class HomeTour {
     private static final int MAX_ASKS = 64;
 
     /** What the homes of a span have yet to say: all of it, or their layers from a {@link LayerCursor} on. */
@@ -38,7 +38,7 @@ final class HomeTour {
     private int asks;
 
     /** {@code onReply} is given the key at which the home starts. */
-    HomeTour(Scope scope, LocateRequest question, BiConsumer<Key, LocateReply> onReply, Runnable onEnd) {
+    public HomeTour(Scope scope, LocateRequest question, BiConsumer<Key, LocateReply> onReply, Runnable onEnd) {
         this.scope = scope;
         this.question = question;
         this.onReply = onReply;
@@ -65,7 +65,7 @@ final class HomeTour {
         return this;
     }
 
-    void start() {
+    public void start() {
         cut(Span.HOMES, scope.cluster.map).forEach(span -> unasked.add(new Rest(span, LayerCursor.FIRST)));
         advance();
     }

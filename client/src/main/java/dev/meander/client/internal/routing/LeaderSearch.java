@@ -1,6 +1,7 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Ids;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import java.util.ArrayList;
@@ -49,6 +50,13 @@ public final class LeaderSearch {
             }
         }
         return next;
+    }
+
+    /** This node, or a way to it through another server. Null if it seems to be down. */
+    public @Nullable Peer reach(long node, long now) {
+        Peer peer = peers.ofReplica(Ids.replica(node, 0));
+        Peer way = peer != null && peer.isDown(now) ? around(peer, Members.getDefaultInstance(), now) : peer;
+        return way == null || way.isDown(now) ? null : way;
     }
 
     /** The server gets another chance in this round only if a newer term than the route's names it. */

@@ -63,6 +63,10 @@ public final class Peer {
         return detour;
     }
 
+    public long node() {
+        return server.getId();
+    }
+
     public String name() {
         return server.getName();
     }

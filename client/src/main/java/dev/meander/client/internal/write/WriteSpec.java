@@ -22,8 +22,8 @@ public final class WriteSpec {
     }
 
     /** What few writes have, kept apart so that the millions of an import stay small. */
-    public record Extras(ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis) {
-        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0);
+    public record Extras(ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis, boolean foldable) {
+        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true);
     }
 
     public final ItemName name;

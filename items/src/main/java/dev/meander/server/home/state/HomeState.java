@@ -461,7 +461,8 @@ public final class HomeState implements RangeState {
                 .setVersion(row.version())
                 .setBackground(write.getBackground());
         if (write.getDelete()) {
-            change.setDeleted(true);
+            // A home has a time only from version 3 on.
+            change.setDeleted(true).setExpired(write.getClient() == 0 && time.getClocksCount() > 0);
         } else {
             ByteString attributes = write.getAttributes();
             if (write.hasPatch() && existed) {

@@ -234,7 +234,10 @@ public final class LocateService {
         if (!request.getCountLayer().isEmpty()) {
             reply.setCount(state.counts().of(request.getCountLayer()));
         }
-        reply.setItems(state.items()).setLasting(state.lasting()).setSettled(state.settledVersion());
+        reply.setItems(state.items())
+                .setLasting(state.lasting())
+                .setSettled(state.settledVersion())
+                .setHighest(state.highestVersion());
     }
 
     /** A caller that takes no pages gets all layers, unless they are too many for one reply. */

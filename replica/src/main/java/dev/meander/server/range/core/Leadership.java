@@ -12,6 +12,7 @@ import dev.meander.raft.Raft;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.lease.LeaseGrantor;
+import dev.meander.server.range.history.HistoryLeader;
 import dev.meander.server.range.schedule.ProposalBatcher;
 import dev.meander.server.range.state.PostRestartRetention;
 import dev.meander.server.range.state.Retention;
@@ -79,6 +80,7 @@ public final class Leadership {
     private record Confirmation(long round, long index, Runnable confirmed, Runnable lost) {}
 
     public final SplitPolicy splitPolicy;
+    public final HistoryLeader history;
     final LeaseGrantor grantor;
 
     private final Replica replica;
@@ -126,6 +128,7 @@ public final class Leadership {
         this.reconfigurer = new Reconfigurer(replica, services, peers::canLead, parts.host()::neighbour);
         this.splitPolicy = parts.host().newSplitPolicy(replica);
         this.freeze = new Freeze(replica, services.loop());
+        this.history = new HistoryLeader(replica, new RecordedRange(), services);
         this.postRestartRetention = parts.postRestartRetention();
         this.retention = new Retention(replica, replica.state(), this::forget);
     }
@@ -183,11 +186,16 @@ public final class Leadership {
      * Logs the command. Unless this returns false, one callback runs later: {@code complete} with the result of
      * applying it, or {@code lost} when this leader will never know.
      */
-    public boolean propose(Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+    public boolean propose(Command unmarked, Consumer<@Nullable Object> complete, Runnable lost) {
+        if (history.isTooEarlyFor(unmarked)) {
+            return false;
+        }
+        Command command = history.mark(unmarked);
         long index = raft.propose(
                 LogEntry.newBuilder().setCommand(command.toByteString()).addAllHearsay(hearsay.values()));
         if (index != 0) {
             hearsay.clear();
+            history.proposed(command, index);
             unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
@@ -421,6 +429,7 @@ public final class Leadership {
             confirmations.remove().confirmed.run();
         }
         long complete = grantor.complete();
+        history.completed(complete);
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             release(proposal);
@@ -508,6 +517,7 @@ public final class Leadership {
         unapplied.forEach(proposal -> proposal.lost.run());
         confirmations.forEach(confirmation -> confirmation.lost.run());
         freeze.release();
+        history.release();
     }
 
     private void release(Proposal proposal) {
@@ -521,6 +531,27 @@ public final class Leadership {
             full += peers.isFull(Ids.nodeOf(members.getVoters(i))) ? 1 : 0;
         }
         return 2 * full < members.getVotersCount();
+    }
+
+    private final class RecordedRange implements HistoryLeader.Range {
+        @Override
+        public long layers() {
+            return replica.kind() == RangeKind.GROUND
+                    ? replica.state().history().layers()
+                    : 0;
+        }
+
+        @Override
+        public long absorbedLayers() {
+            RangeDescriptor range = replica.descriptor();
+            Replica right = range.hasMerge() ? host.neighbour(range.getMerge().getRight()) : null;
+            return right == null ? 0 : right.state().history().layers();
+        }
+
+        @Override
+        public long leaseAskedNanos() {
+            return replica.leaseAskedNanos();
+        }
     }
 
     private final class GrantingLeader implements LeaseGrantor.Leader {

@@ -13,6 +13,7 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.core.ReplicaHost;
 import dev.meander.server.range.core.ReplicaTable;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.range.memory.Residency;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.store.Persistence;
@@ -25,6 +26,7 @@ import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.Server;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, activates and removes one server's replicas. A replica takes part in Raft only once a checkpoint holds it. */
 public final class Lifecycle {
@@ -35,6 +37,7 @@ public final class Lifecycle {
     private final Residency residency;
     private final RollbackDetector rollback;
     private final Consumer<Replica> onActive;
+    private final HistoryLog history;
     final Remnants remnants;
     public final Displacement displacement;
 
@@ -45,7 +48,9 @@ public final class Lifecycle {
             Residency residency,
             RollbackDetector rollback,
             Remnants remnants,
+            HistoryLog history,
             Consumer<Replica> onActive) {
+        this.history = history;
         this.remnants = remnants;
         this.parts = parts;
         this.table = table;
@@ -236,11 +241,28 @@ public final class Lifecycle {
 
     /** Removes the replica but not its rows. */
     void retire(Replica replica) {
+        endTenure(replica);
         replica.status = Status.REMOVED;
         table.remove(replica);
         residency.cancel(replica);
         persistence.removed(replica);
         replica.resign();
+    }
+
+    /** A snapshot gives the range this state, without the history that has led to it. */
+    public void beginTenure(RangeDescriptor range, RangeState state, @Nullable Replica replaced) {
+        if (replaced != null) {
+            endTenure(replaced);
+        }
+        if (RangeKind.of(range) == RangeKind.GROUND) {
+            history.acquired(range, state.history().lastTime(), persistence.changes());
+        }
+    }
+
+    private void endTenure(Replica replica) {
+        if (replica.kind() == RangeKind.GROUND) {
+            history.released(replica.span(), replica.state().history().lastTime(), persistence.changes());
+        }
     }
 
     /** Deletes the span's rows with the next checkpoint. */

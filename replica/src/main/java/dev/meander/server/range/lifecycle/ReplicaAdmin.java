@@ -73,8 +73,15 @@ public final class ReplicaAdmin {
         return lifecycle.remnants;
     }
 
+    /** For states that belong to no replica. What they apply is kept out of this server's history. */
     public RangeState.Factory states() {
-        return states;
+        return (span, meta) -> {
+            RangeState state = states.create(span, meta);
+            if (Span.GROUND.contains(span.start())) {
+                state.history().discardRecords();
+            }
+            return state;
+        };
     }
 
     /** Its state as of the last entry applied, and the rest of its log. */

@@ -234,6 +234,7 @@ public final class SnapshotReceiver {
             lifecycle.makeWay(replica, span);
         }
         lifecycle.erase(span);
+        lifecycle.beginTenure(record.getRange(), state, replica);
         if (replica == null) {
             residency.loadIfRoom(lifecycle.create(lifecycle.displacement.readmit(record), state, false));
         } else {

@@ -2,6 +2,7 @@ package dev.meander.server.range.state;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.range.history.RangeHistory;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
@@ -90,7 +91,7 @@ public interface RangeState {
 
     /** That of the ground range which two neighbours merge into. */
     static RangeMeta merged(RangeMeta left, RangeMeta right) {
-        return RestoreFence.merged(left, right)
+        return RangeHistory.merged(left, right, RestoreFence.merged(left, right))
                 .setItems(left.getItems() + right.getItems())
                 .setBytes(left.getBytes() + right.getBytes())
                 .setMark(Math.max(left.getMark(), right.getMark()))
@@ -103,6 +104,11 @@ public interface RangeState {
     }
 
     RangeMeta meta();
+
+    /** Ground only. */
+    default RangeHistory history() {
+        throw new UnsupportedOperationException("only the ground has a history");
+    }
 
     /** Whether a restore has closed the range: see {@link RestoreFence}. */
     default boolean isInRestore() {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import dev.meander.protocol.Ids;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Protos;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.DiskHistory;
@@ -36,7 +37,8 @@ public record SavedState(
         List<ReplicaRecord> replicas,
         Map<Long, Long> removed,
         List<Long> pendingRecords,
-        RemnantRecords remnants) {
+        RemnantRecords remnants,
+        Map<Long, byte[]> feedHistory) {
     static final int FORMAT = 1;
     static final long NODE_RECORD = 1;
     static final long SERVERS_RECORD = 2;
@@ -74,6 +76,7 @@ public record SavedState(
         Map<Long, Long> removed = new HashMap<>();
         Map<Long, List<Change>> pending = PendingRecords.read(recovered.records());
         List<Long> pendingRecords = new ArrayList<>();
+        Map<Long, byte[]> feedHistory = new HashMap<>();
         for (Map.Entry<Long, byte[]> entry : recovered.records().entrySet()) {
             long id = entry.getKey();
             if (id == NODE_RECORD) {
@@ -87,6 +90,8 @@ public record SavedState(
                 servers = Protos.parse(MapReply.parser(), entry.getValue());
             } else if (id == REMNANTS_RECORD) {
                 remnants = Protos.parse(RemnantRecords.parser(), entry.getValue());
+            } else if (HistoryLog.owns(id)) {
+                feedHistory.put(id, entry.getValue());
             } else if (PendingRecords.owns(id)) {
                 pendingRecords.add(id);
             } else if (id < 0) {
@@ -118,6 +123,6 @@ public record SavedState(
                 .addAllPairReports(pairReports)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
                 .build();
-        return new SavedState(node, servers, replicas, removed, pendingRecords, remnants);
+        return new SavedState(node, servers, replicas, removed, pendingRecords, remnants, feedHistory);
     }
 }

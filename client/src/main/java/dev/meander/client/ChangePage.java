@@ -1,0 +1,11 @@
+package dev.meander.client;
+
+import java.util.List;
+
+/**
+ * The next changes of a {@link Feed}.
+ *
+ * @param cursor stands for the moment after them. Save it together with their effects, and each has its effect once.
+ * @param more false if the feed has now given every change that was acknowledged before the call began
+ */
+public record ChangePage(List<ItemChange> changes, String cursor, boolean more) {}

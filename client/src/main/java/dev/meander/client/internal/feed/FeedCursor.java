@@ -1,0 +1,94 @@
+package dev.meander.client.internal.feed;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.internal.call.Checks;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Areas;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.FeedPosition;
+import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.QueryRequest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** The text of a feed's cursor: Base64 of a format (1 byte), a checksum (4) and a {@link FeedPosition}. */
+final class FeedCursor {
+    private static final byte FORMAT = 1;
+    private static final int HEAD_BYTES = 1 + Integer.BYTES;
+
+    private FeedCursor() {}
+
+    /** Says what the feed is of, and nothing else yet. */
+    static FeedPosition.Builder of(FeedSpec feed) {
+        QueryRequest.Builder area = QueryRequest.newBuilder();
+        return FeedPosition.newBuilder()
+                .setLayers(fingerprint(
+                        HistoryRequest.newBuilder().addAllLayers(feed.layers()).build()))
+                .setArea(
+                        feed.area() == null
+                                ? 0
+                                : fingerprint(Areas.write(feed.area(), area).build()))
+                .setSlice(feed.homes().equals(Span.HOMES) ? 0 : fingerprint(Wire.of(feed.homes())));
+    }
+
+    static String text(FeedPosition position) {
+        byte[] body = position.toByteArray();
+        ByteBuffer bytes = ByteBuffer.allocate(HEAD_BYTES + body.length)
+                .put(FORMAT)
+                .putInt(checksum(body))
+                .put(body);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
+    }
+
+    /** A cursor of all ground or all names may go on as that of any area or slice, but never the reverse. */
+    static FeedPosition.Builder parse(String text, FeedSpec feed) {
+        FeedPosition given = decode(text);
+        if (given == null || given.getTime() <= 0) {
+            throw Checks.invalid("the cursor is malformed: it is not one that a feed gave, or not all of one");
+        }
+        FeedPosition.Builder wanted = of(feed);
+        if (given.getLayers() != wanted.getLayers()) {
+            throw Checks.invalid("the cursor is of another layer");
+        }
+        if (given.getArea() != 0 && given.getArea() != wanted.getArea()) {
+            throw Checks.invalid("the cursor is of another area");
+        }
+        if (given.getSlice() != 0 && given.getSlice() != wanted.getSlice()) {
+            throw Checks.invalid("the cursor is of another slice");
+        }
+        return given.toBuilder().setArea(wanted.getArea()).setSlice(wanted.getSlice());
+    }
+
+    static MeanderException expired(String cause) {
+        return new MeanderException(
+                ErrorCode.CURSOR_EXPIRED, "the cursor has expired: " + cause + "; start again from a snapshot", false);
+    }
+
+    private static @Nullable FeedPosition decode(String text) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            if (bytes.length < HEAD_BYTES || bytes[0] != FORMAT) {
+                return null;
+            }
+            byte[] body = Arrays.copyOfRange(bytes, HEAD_BYTES, bytes.length);
+            return ByteBuffer.wrap(bytes).getInt(1) == checksum(body) ? FeedPosition.parseFrom(body) : null;
+        } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+            return null;
+        }
+    }
+
+    /** Never 0. */
+    private static int fingerprint(MessageLite message) {
+        return checksum(message.toByteArray()) | 1;
+    }
+
+    private static int checksum(byte[] bytes) {
+        return Hashing.farmHashFingerprint64().hashBytes(bytes).asInt();
+    }
+}

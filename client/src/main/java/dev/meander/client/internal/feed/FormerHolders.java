@@ -1,0 +1,70 @@
+package dev.meander.client.internal.feed;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.meander.client.internal.routing.LeaderSearch;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.wire.HistoryReply;
+import dev.meander.wire.Server;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search for a server that has the history of some keys from an earlier time.
+ *
+ * @param named the nodes that may have it
+ * @param lacking those that never will
+ * @param asked those that have not given it in this turn
+ */
+record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, ImmutableSet<Long> asked) {
+    static FormerHolders of(List<Long> nodes) {
+        return new FormerHolders(ImmutableSet.copyOf(nodes), ImmutableSet.of(), ImmutableSet.of());
+    }
+
+    /** Null when all have been asked, or are down. */
+    @Nullable
+    Peer next(LeaderSearch search, long now) {
+        for (long node : Sets.difference(named, asked)) {
+            Peer peer = search.reach(node, now);
+            if (peer != null) {
+                return peer;
+            }
+        }
+        return null;
+    }
+
+    FormerHolders after(Peer peer, HistoryReply.Miss miss) {
+        Set<Long> node = Set.of(peer.node());
+        return new FormerHolders(
+                Sets.union(named, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
+                miss.getLacking() ? Sets.union(lacking, node).immutableCopy() : lacking,
+                Sets.union(asked, node).immutableCopy());
+    }
+
+    FormerHolders again() {
+        return new FormerHolders(named, lacking, lacking);
+    }
+
+    boolean areExhausted(ClusterMap map) {
+        return left(map).findAny().isEmpty();
+    }
+
+    String names(ClusterMap map) {
+        return left(map)
+                .map(map::server)
+                .map(server -> server == null ? "an unknown server" : server.getName())
+                .collect(Collectors.joining(" or "));
+    }
+
+    private Stream<Long> left(ClusterMap map) {
+        return Sets.difference(named, lacking).stream().filter(node -> {
+            Server server = map.server(node);
+            return server == null
+                    || (server.getState() != Server.State.GONE && server.getState() != Server.State.REPLACED);
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package dev.meander.client.internal.feed;
+
+import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
+import dev.meander.client.ItemChange.Op;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.StoredRows;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.LayerNames;
+import dev.meander.wire.FeedPosition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Turns records into the changes of one page, and moves the position past them. */
+final class PageBuilder {
+    private static final long MAX_BYTES = 16 << 20;
+
+    /** With more layers being dropped at once, a drop may come again. That does no harm: its layer has no change in between. */
+    private static final int REMEMBERED_DROPS = 16;
+
+    private final FeedSpec feed;
+    private final FeedPosition.Builder position;
+    private final int limit;
+    private final long maxBytes;
+    private final LongSupplier timeMillis;
+    private final List<ItemChange> changes = new ArrayList<>();
+    private long bytes;
+
+    PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, Scope scope) {
+        this.feed = feed;
+        this.position = position;
+        this.limit = limit;
+        this.maxBytes = Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4);
+        this.timeMillis = scope.cluster.peers::timeMillis;
+    }
+
+    /** Takes all records from the position up to that time, in order. False if they did not all fit. */
+    boolean addAll(List<HistoryRecord> records, long through) {
+        long firstTime = position.getTime() + 1;
+        HistoryRecord last = null;
+        for (HistoryRecord record : records) {
+            if (record.time() == firstTime && record.hash() < position.getHash()) {
+                continue;
+            }
+            if (isFull() && (last == null || HistoryRecord.ORDER.compare(last, record) != 0)) {
+                position.setTime(record.time() - 1).setHash(record.hash());
+                return false;
+            }
+            add(record);
+            last = record;
+        }
+        position.setTime(through).setHash(0);
+        return true;
+    }
+
+    void addPut(ItemName name, byte[] row) {
+        if (feed.contains(row)) {
+            Item item = StoredRows.item(name, row, timeMillis.getAsLong());
+            changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item));
+            bytes += row.length;
+        }
+    }
+
+    boolean isFull() {
+        return changes.size() >= limit || bytes > maxBytes;
+    }
+
+    boolean isEmpty() {
+        return changes.isEmpty();
+    }
+
+    int size() {
+        return changes.size();
+    }
+
+    int room() {
+        return Math.max(0, limit - changes.size());
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    List<ItemChange> changes() {
+        return Collections.unmodifiableList(changes);
+    }
+
+    private void add(HistoryRecord record) {
+        switch (record.kind()) {
+            case PUT -> addPut(record.name(), record.row());
+            case DELETE -> addRemoval(Op.DELETE, record);
+            case EXPIRE -> addRemoval(Op.EXPIRE, record);
+            case DROP -> addDrop(record);
+            case DEPART, BREAK -> {}
+        }
+    }
+
+    private void addRemoval(Op op, HistoryRecord record) {
+        if (feed.contains(record.row())) {
+            ItemName name = record.name();
+            changes.add(new ItemChange(op, name.layer(), name.id(), record.version(), null));
+            bytes += record.length();
+        }
+    }
+
+    private void addDrop(HistoryRecord record) {
+        long drop = new ItemName(LayerNames.prefix(record.layer())).hash() + record.version();
+        List<Long> given = position.getDropsList();
+        if (!given.contains(drop)) {
+            int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
+            List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
+            position.clearDrops().addAllDrops(recent).addDrops(drop);
+            changes.add(new ItemChange(Op.DROP, record.layer(), "", record.version(), null));
+        }
+    }
+}

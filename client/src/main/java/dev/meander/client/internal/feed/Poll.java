@@ -1,0 +1,156 @@
+package dev.meander.client.internal.feed;
+
+import com.google.common.math.LongMath;
+import dev.meander.client.ChangePage;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.wire.FeedPosition;
+import dev.meander.wire.HistoryRequest;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One call for a page of changes. It reads until it has all that was acknowledged before it began, or the page is full. */
+public final class Poll {
+    /** A caller that waits for changes is given at least so much time's worth, so that it cannot keep the servers busy. */
+    private static final long MIN_STEP_NANOS = 4_000_000;
+
+    private final Scope scope;
+    private final FeedSpec feed;
+    private final Consumer<ChangePage> done;
+    private final FeedPosition.Builder position;
+    private final PageBuilder page;
+    private final long waitEndNanos;
+
+    /** The time to read up to, or 0 until a round has told it. */
+    private long goal;
+
+    /** A call that takes longer returns what it has, so that a failure cannot undo much. */
+    private long hurryNanos;
+
+    private Poll(
+            Scope scope,
+            FeedSpec feed,
+            FeedPosition.Builder position,
+            int limit,
+            Duration wait,
+            Consumer<ChangePage> done) {
+        this.scope = scope;
+        this.feed = feed;
+        this.done = done;
+        this.position = position;
+        this.page = new PageBuilder(feed, position, limit, scope);
+        this.waitEndNanos = scope.cluster.loop.nanos() + wait.toNanos();
+        renew();
+    }
+
+    /** Throws at once if the cursor is not one of this feed. Without a cursor, it starts now. */
+    public static BiConsumer<Scope, Consumer<ChangePage>> of(
+            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
+        FeedPosition.Builder position = cursor == null ? FeedCursor.of(feed) : FeedCursor.parse(cursor, feed);
+        return (scope, done) -> {
+            Poll poll = new Poll(scope, feed, position, limit, wait, done);
+            new AwaitMap(scope, cursor == null ? () -> poll.open(snapshot) : poll::resume).resume();
+        };
+    }
+
+    /** The first round starts the recording, and the second has all ranges close a time after that. */
+    private void open(boolean snapshot) {
+        position.setEpoch(Long.MAX_VALUE);
+        round(
+                feed.request(0),
+                started -> round(feed.request(0).setAtLeast(started.newest()).setUntil(started.newest()), closed -> {
+                    position.setCluster(scope.cluster.calls.cluster())
+                            .setTime(closed.through())
+                            .setEpoch(started.epoch());
+                    if (snapshot) {
+                        Snapshot.begin(scope, position, this::resume);
+                    } else {
+                        finish(false);
+                    }
+                }));
+    }
+
+    private void resume() {
+        if (position.getCluster() != scope.cluster.calls.cluster()) {
+            scope.fail(Errors.onLoop(ErrorCode.INVALID, "the cursor is of another cluster"));
+        } else if (position.hasSnapshot()) {
+            new Snapshot(scope, feed, position, page).readPage(() -> goOn(this::resume));
+        } else {
+            read(isWaiting() ? position.getTime() + MIN_STEP_NANOS : 0);
+        }
+    }
+
+    private void read(long atLeast) {
+        long after = position.getTime();
+        long until = position.getWindow() == 0 ? Long.MAX_VALUE : LongMath.saturatedAdd(after, position.getWindow());
+        round(feed.request(after).setAtLeast(atLeast).setUntil(until).setLimit(page.room()), result -> {
+            goal = goal == 0 ? Math.max(1, result.newest()) : goal;
+            boolean tookAll = page.addAll(result.records(), result.through());
+            if (!tookAll || result.full()) {
+                narrow(after, result);
+            } else if (result.through() == until) {
+                position.setWindow(
+                        result.records().isEmpty() ? 0 : LongMath.saturatedMultiply(position.getWindow(), 2));
+            }
+            if (!tookAll || position.getTime() < goal) {
+                goOn(() -> read(goal));
+            } else if (page.isEmpty() && isWaiting()) {
+                await(result);
+            } else {
+                finish(false);
+            }
+        });
+    }
+
+    /** Each server fills its reply, and all that is later than the page's end is thrown away. So the next asks for less time. */
+    private void narrow(long after, HistoryRound.Result result) {
+        long taken = result.records().stream()
+                .filter(record -> record.time() <= position.getTime())
+                .count();
+        double pages = page.room() == 0 ? (double) page.size() / Math.max(1, taken) : 1;
+        position.setWindow((long) (1 + (double) (position.getTime() - after) * pages * 1.1));
+    }
+
+    private void await(HistoryRound.Result last) {
+        long left = waitEndNanos - scope.cluster.loop.nanos();
+        LongConsumer woken = news -> {
+            goal = 0;
+            renew();
+            position.setWindow(0);
+            read(Math.max(news, position.getTime() + MIN_STEP_NANOS));
+        };
+        new AwaitNews(scope.cluster, feed.request(position.getTime()), left, woken).start(last.leaders());
+    }
+
+    private void round(HistoryRequest.Builder request, Consumer<HistoryRound.Result> then) {
+        new HistoryRound(scope, feed.covering(), request.build(), position.getEpoch(), then).resume();
+    }
+
+    private void goOn(Runnable next) {
+        scope.holdInAll(page.bytes());
+        if (page.isFull() || scope.cluster.loop.nanos() > hurryNanos) {
+            finish(true);
+        } else {
+            scope.renew();
+            next.run();
+        }
+    }
+
+    private boolean isWaiting() {
+        return scope.cluster.loop.nanos() < waitEndNanos;
+    }
+
+    private void renew() {
+        scope.renew();
+        hurryNanos = scope.cluster.loop.nanos() + scope.options.timeout().toNanos() / 2;
+    }
+
+    private void finish(boolean more) {
+        done.accept(new ChangePage(page.changes(), FeedCursor.text(position.build()), more));
+    }
+}

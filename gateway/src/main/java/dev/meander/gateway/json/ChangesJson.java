@@ -1,0 +1,49 @@
+package dev.meander.gateway.json;
+
+import dev.meander.client.ChangePage;
+import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
+import dev.meander.gateway.common.Bytes;
+
+/** Encodes the change feed. */
+public final class ChangesJson {
+    private static final ItemsJson.Style WHOLE = new ItemsJson.Style(false, true, true);
+
+    private final Bytes out;
+    private final ItemsJson items;
+
+    public ChangesJson(Bytes out) {
+        this.out = out;
+        this.items = new ItemsJson(WHOLE, out);
+    }
+
+    public void add(ChangePage page) {
+        out.add("{\"changes\":[");
+        for (int i = 0; i < page.changes().size(); i++) {
+            if (i > 0) {
+                out.add(',');
+            }
+            add(page.changes().get(i));
+        }
+        Strings.add(out.add("],\"cursor\":"), page.cursor());
+        out.add(",\"more\":" + page.more()).add('}');
+    }
+
+    public void add(ItemChange change) {
+        Strings.add(out.add("{\"op\":"), change.op().label());
+        Item item = change.item();
+        if (item != null) {
+            // The item's members go on in this object.
+            int brace = out.size();
+            items.add(item);
+            out.room(0)[brace] = ',';
+            return;
+        }
+        Strings.add(out.add(",\"layer\":"), change.layer());
+        if (change.op() != ItemChange.Op.DROP) {
+            Strings.add(out.add(",\"id\":"), change.id());
+            out.add(",\"version\":\"").addLong(change.version()).add('"');
+        }
+        out.add('}');
+    }
+}

@@ -1,0 +1,175 @@
+package dev.meander.server.feed;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.history.Coverage;
+import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HistoryCoverage.Tenure;
+import dev.meander.wire.HistoryReply;
+import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** For which of a request's keys this server can give the history just now, and up to which time. */
+final class Extent {
+    final SpanSet keys = new SpanSet();
+
+    /** Complete but for its records. */
+    final HistoryReply.Builder reply = HistoryReply.newBuilder();
+
+    private final Services services;
+    private final Replicas replicas;
+    private final HistoryRequest request;
+    private final long layers;
+    private final Set<RangeHint> hints = new LinkedHashSet<>();
+    private boolean early;
+
+    /** Of the span that is being looked at. */
+    private int index;
+
+    Extent(Services services, Replicas replicas, HistoryRequest request) {
+        this.services = services;
+        this.replicas = replicas;
+        this.request = request;
+        this.layers = HistoryRecord.layerBits(request.getLayersList());
+        reply.setThrough(request.getUntil());
+        if (isFirst()) {
+            // Not the last record's time: a merge may since have brought keys that were not being recorded.
+            reply.setNewest(services.calls().causalClock().now());
+        }
+        for (; index < request.getSpansCount(); index++) {
+            Span span = Wire.span(request.getSpans(index));
+            if (request.getPast()) {
+                addPast(span);
+            } else {
+                addLed(span);
+            }
+        }
+        reply.addAllHints(hints);
+    }
+
+    /** Whether it leaves out a range that is led here, and should be able to answer in a moment. */
+    boolean isEarly() {
+        return early;
+    }
+
+    private boolean isFirst() {
+        return request.getAfter() == 0;
+    }
+
+    private void addLed(Span span) {
+        Key next = span.start();
+        for (Replica replica : replicas.overlapping(span)) {
+            Span part = replica.span().intersect(span);
+            missElsewhere(new Span(next, part.start()));
+            next = part.end();
+            Leadership leader = replica.leadership().orElse(null);
+            long closed = leader == null ? 0 : closedTime(replica, leader);
+            if (closed > request.getAfter() && closed >= request.getAtLeast()) {
+                addClosed(replica, part, closed);
+            } else {
+                early |= leader != null;
+                miss(part);
+                hints.add(replica.hint());
+                Failure cause = leader == null ? replica.notLeader() : leader.obstacle();
+                if (cause != null && cause.getCode() != Failure.Code.MISROUTED) {
+                    reply.setWhyMissed(cause.getMessage());
+                }
+            }
+        }
+        missElsewhere(new Span(next, span.end()));
+    }
+
+    private long closedTime(Replica replica, Leadership leader) {
+        if (!replica.mayAnswer(services.loop().nanos())) {
+            return 0;
+        }
+        long closed = leader.history.closedTime(replicas.ceilings);
+        if (leader.history.read(layers)) {
+            return closed;
+        }
+        if (!isFirst()) {
+            // A leader that has been deposed may not know that the layers were started.
+            reply.setUnrecorded(reply.getUnrecorded() || closed > request.getAfter());
+        } else if (leader.obstacle() == null && leader.history.start(layers)) {
+            Command empty = Command.newBuilder()
+                    .setSteps(StepRequest.getDefaultInstance())
+                    .build();
+            var _ = leader.propose(empty, result -> {}, () -> {});
+        }
+        return 0;
+    }
+
+    private void addClosed(Replica replica, Span part, long closed) {
+        long last = replica.state().history().lastTime();
+        reply.setThrough(Math.min(reply.getThrough(), closed))
+                .setNewest(Math.max(reply.getNewest(), last))
+                .setEpoch(Math.max(
+                        reply.getEpoch(), Ids.epochOf(replica.descriptor().getGeneration())));
+        if (isFirst() || last <= request.getAfter()) {
+            return;
+        }
+        for (Tenure tenure : replicas.history.coverage().current(part)) {
+            if (tenure.getFrom() <= request.getAfter()) {
+                keys.add(Wire.span(tenure.getSpan()));
+            } else {
+                HistoryReply.Miss.Builder miss = miss(Wire.span(tenure.getSpan()));
+                miss.setLacking(true).setHasFrom(tenure.getFrom()).addAllHolders(tenure.getEarlierList());
+                Wire.replicas(replica.descriptor().getMembers()).forEach(member -> miss.addHolders(Ids.nodeOf(member)));
+            }
+        }
+    }
+
+    private void addPast(Span span) {
+        Coverage coverage = replicas.history.coverage();
+        List<Tenure> tenures = new ArrayList<>(coverage.ended(span));
+        SpanSet behind = new SpanSet();
+        for (Replica replica : replicas.overlapping(span)) {
+            long last = replica.state().history().lastTime();
+            for (Tenure tenure : coverage.current(replica.span().intersect(span))) {
+                tenures.add(tenure.toBuilder().setTo(last).build());
+            }
+            if (last <= request.getAfter()) {
+                behind.add(replica.span());
+            }
+        }
+        SpanSet rest = new SpanSet(List.of(span));
+        Set<Long> earlier = new LinkedHashSet<>();
+        for (Tenure tenure : tenures) {
+            if (tenure.getFrom() > request.getAfter()) {
+                earlier.addAll(tenure.getEarlierList());
+            } else if (tenure.getTo() > request.getAfter()) {
+                keys.add(Wire.span(tenure.getSpan()));
+                rest.remove(Wire.span(tenure.getSpan()));
+                reply.setThrough(Math.min(reply.getThrough(), tenure.getTo()));
+            }
+        }
+        // A replica that is behind may yet apply what is asked for.
+        rest.spans()
+                .forEach(part -> miss(part).setLacking(!behind.overlaps(part)).addAllHolders(earlier));
+    }
+
+    private void missElsewhere(Span span) {
+        if (!span.isEmpty()) {
+            miss(span);
+            hints.addAll(replicas.notHere(span.start()).getHintsList());
+        }
+    }
+
+    private HistoryReply.Miss.Builder miss(Span span) {
+        return reply.addMissesBuilder().setIndex(index).setSpan(Wire.of(span));
+    }
+}

@@ -1,0 +1,142 @@
+package dev.meander.server.feed;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.WireSpan;
+import java.util.ArrayDeque;
+
+/** Answers requests for the history. On the loop. */
+public final class HistoryService {
+    /** Each holds a page in memory. Others wait their turn. */
+    private static final int MAX_SCANS = 8;
+
+    private static final int MAX_READS = 4096;
+
+    /** Of the requests of all those. */
+    private static final int MAX_REQUEST_BYTES = 16 << 20;
+
+    /** For how long a read waits for its ranges to close the time that it asks for. */
+    private static final long PATIENCE_NANOS = 200_000_000;
+
+    private static final long RETRY_NANOS = 500_000;
+
+    private final Services services;
+    private final Replicas replicas;
+    private final Waiters waiters;
+    private final ArrayDeque<Read> queued = new ArrayDeque<>();
+    private int scans;
+    private int reads;
+    private long requestBytes;
+
+    public HistoryService(Services services, Replicas replicas) {
+        this.services = services;
+        this.replicas = replicas;
+        this.waiters = new Waiters(services.loop(), replicas);
+    }
+
+    public void handle(HistoryRequest request, Caller reply) {
+        if (services.version().current() < Protocol.SINCE_0_5) {
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the change feed needs `meander upgrade` first"));
+        } else if (!isWellFormed(request)) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, "the request for the history is malformed"));
+        } else if (request.getWaitMs() != 0) {
+            waiters.add(request, reply);
+        } else if (reads >= MAX_READS || requestBytes > MAX_REQUEST_BYTES) {
+            reply.accept(Wire.failed(Failure.Code.OVERLOADED, "too many feeds are reading from this server"));
+        } else {
+            reads++;
+            requestBytes += request.getSerializedSize();
+            new Read(request, reply).attempt();
+        }
+    }
+
+    public void tick(long nowNanos) {
+        waiters.tick(nowNanos);
+    }
+
+    /** Spans must be in order and apart, so that a request meets each replica about once. */
+    private static boolean isWellFormed(HistoryRequest request) {
+        Key last = Key.FIRST;
+        for (WireSpan wire : request.getSpansList()) {
+            Span span = Wire.span(wire);
+            if (span.isEmpty()
+                    || span.start().isBefore(last)
+                    || (span.start().hash() | span.end().hash()) < 0) {
+                return false;
+            }
+            last = span.end();
+        }
+        return !Span.GROUND.end().isBefore(last)
+                && request.getAfter() >= 0
+                && request.getAfter() < request.getUntil()
+                && request.getLimit() > 0;
+    }
+
+    private final class Read {
+        private final HistoryRequest request;
+        private final Caller caller;
+
+        Read(HistoryRequest request, Caller caller) {
+            this.request = request;
+            this.caller = caller;
+        }
+
+        void attempt() {
+            if (scans >= MAX_SCANS) {
+                queued.add(this);
+                return;
+            }
+            if (!caller.link().writable()) {
+                end(Wire.failed(Failure.Code.OVERLOADED, "the client is not reading its answers"));
+                return;
+            }
+            Extent extent = new Extent(services, replicas, request);
+            long waited = services.loop().nanos() - caller.arrivedNanos();
+            if (extent.isEarly() && !extent.reply.getUnrecorded() && waited < PATIENCE_NANOS) {
+                long ahead =
+                        request.getAtLeast() - services.calls().causalClock().now();
+                services.loop()
+                        .schedule(
+                                Math.clamp(Math.max(ahead, waited / 8), RETRY_NANOS, PATIENCE_NANOS / 8),
+                                this::attempt);
+                return;
+            }
+            scans++;
+            Runnable done = () -> {
+                scanned();
+                end(services.clusterTime().tell(Message.newBuilder()).setHistoryReply(extent.reply));
+            };
+            // The coverage now leaves out the block that was lost.
+            Runnable lost = () -> {
+                scanned();
+                attempt();
+            };
+            new HistoryScan(services.loop(), replicas.history, request, extent.keys, extent.reply, done, lost).resume();
+        }
+
+        private void scanned() {
+            scans--;
+            if (!queued.isEmpty()) {
+                services.loop().executeLast(() -> {
+                    while (scans < MAX_SCANS && !queued.isEmpty()) {
+                        queued.remove().attempt();
+                    }
+                });
+            }
+        }
+
+        private void end(Message.Builder reply) {
+            reads--;
+            requestBytes -= request.getSerializedSize();
+            caller.accept(reply);
+        }
+    }
+}

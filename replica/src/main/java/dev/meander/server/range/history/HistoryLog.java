@@ -1,0 +1,239 @@
+package dev.meander.server.range.history;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.server.base.Protos;
+import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
+import dev.meander.storage.Changes;
+import dev.meander.storage.Disk;
+import dev.meander.storage.HistoryEdit;
+import dev.meander.wire.HistoryBlock;
+import dev.meander.wire.HistoryCoverage;
+import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records of all of a server's replicas, in the order in which it applied them. The checkpoint that holds an entry
+ * holds its records too, so a restart neither loses nor repeats one. The last few blocks stay in memory.
+ *
+ * <p>For the loop, but for {@link #append}, which the threads that apply entries call while the loop waits for them.
+ */
+public final class HistoryLog implements RangeHistory.Log {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryLog.class);
+
+    private static final long COVERAGE_RECORD = ClockCeilings.RECORD + 1;
+
+    /** The blocks take turns at so many ids of records, from this one on. */
+    private static final int MAX_BLOCKS = 1 << 15;
+
+    private static final int MIN_BLOCK_BYTES = 1 << 10;
+    private static final int BLOCKS_WHEN_FULL = 4096;
+    private static final int CACHED_BLOCKS = 16;
+    private static final int BLOCKS_PER_RETENTION = 16;
+
+    private final Services services;
+    private final Disk disk;
+    private final long maxBytes;
+    private final long retentionMillis;
+    private final int blockBytes;
+    private final Coverage coverage;
+
+    /** Oldest first. Only the last takes records, and only it may be empty. */
+    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+
+    private final ArrayDeque<Block> cached = new ArrayDeque<>();
+    private long openedMillis;
+
+    /** No block that is only on the disk has a later record. */
+    private long evictedTime;
+
+    private @Nullable Runnable onAppend;
+
+    /** @param saved the manifest's records that it {@link #owns} */
+    public HistoryLog(Services services, Disk disk, Map<Long, byte[]> saved) {
+        this.services = services;
+        this.disk = disk;
+        this.maxBytes = services.settings().get(Setting.HISTORY_MB) << 20;
+        this.retentionMillis = services.settings().get(Setting.HISTORY_RETENTION_MS);
+        this.blockBytes = (int) Math.max(MIN_BLOCK_BYTES, maxBytes / BLOCKS_WHEN_FULL);
+        this.coverage =
+                new Coverage(Protos.parse(HistoryCoverage.parser(), saved.getOrDefault(COVERAGE_RECORD, new byte[0])));
+        saved.entrySet().stream()
+                .filter(record -> record.getKey() >= MAX_BLOCKS)
+                .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
+                .sorted(Comparator.comparingLong(block -> block.serial))
+                .forEach(blocks::add);
+        evictedTime = blocks.stream().mapToLong(Block::maxTime).max().orElse(0);
+        openBlock();
+    }
+
+    /** Whether the manifest's record of this id is the history's. */
+    public static boolean owns(long id) {
+        return id == ClockCeilings.RECORD || id == COVERAGE_RECORD || (id >= MAX_BLOCKS && id < 2 * MAX_BLOCKS);
+    }
+
+    @Override
+    public synchronized void append(HistoryRecord record) {
+        int length = blocks.getLast().length();
+        if (length > 0 && length + record.length() > blockBytes) {
+            openBlock();
+        }
+        blocks.getLast().add(record, blockBytes);
+        if (onAppend != null) {
+            services.loop().execute(onAppend);
+            onAppend = null;
+        }
+    }
+
+    /** Runs the task once, on the loop, after the next record. It replaces any other. */
+    public synchronized void afterNextRecord(Runnable task) {
+        onAppend = task;
+    }
+
+    public Coverage coverage() {
+        return coverage;
+    }
+
+    public long bytes() {
+        return end() - blocks.getFirst().offset;
+    }
+
+    /** The offset of the next record. */
+    public long end() {
+        return blocks.getLast().offset + blocks.getLast().length();
+    }
+
+    /** The blocks with records after this time, by their earliest. A replica that lags appends old times. */
+    public List<Block> blocksAfter(long time) {
+        return (time < evictedTime ? blocks : cached)
+                .stream()
+                        .filter(block -> block.maxTime() > time)
+                        .sorted(Comparator.comparingLong(Block::minTime))
+                        .toList();
+    }
+
+    /** The records from an earlier {@link #end} on, or null if some have left memory. */
+    public @Nullable List<HistoryRecord> recordsFrom(long offset) {
+        if (offset < cached.getFirst().offset) {
+            return null;
+        }
+        List<HistoryRecord> records = new ArrayList<>();
+        for (Block block : cached) {
+            for (long at = Math.max(0, offset - block.offset);
+                    at < block.length();
+                    at += records.getLast().length()) {
+                records.add(new HistoryRecord(Objects.requireNonNull(block.bytes()), (int) at));
+            }
+        }
+        return records;
+    }
+
+    /** Reads a block that has left memory. If it is not whole, the history up to its end is given up. */
+    public void read(Block block, Consumer<byte[]> done, Runnable lost) {
+        disk.readHistory(block.offset, block.length(), bytes -> {
+            if (block.isIntact(bytes)) {
+                done.accept(bytes);
+                return;
+            }
+            if (coverage.trim(block.maxTime())) {
+                LOG.warn("a block of the history is damaged or missing; feeds that need it ask other servers");
+            }
+            lost.run();
+        });
+    }
+
+    /** A snapshot has brought these keys, as of that time. */
+    public void acquired(RangeDescriptor range, long time, Changes changes) {
+        if (coverage.begin(range, time)) {
+            saveCoverage(changes);
+        }
+    }
+
+    /** The replica of these keys is given up, having applied the records up to that time. */
+    public void released(Span span, long time, Changes changes) {
+        if (coverage.end(span, time)) {
+            save(changes);
+            saveCoverage(changes);
+        }
+    }
+
+    @Override
+    public void save(Changes changes) {
+        if (blocks.size() > MAX_BLOCKS) {
+            while (blocks.size() > MAX_BLOCKS) {
+                deleteOldest(changes);
+            }
+            saveCoverage(changes);
+        }
+        for (Block block : cached) {
+            if (!block.isSaved()) {
+                changes.putRecord(
+                        recordOf(block),
+                        block.save(changes, services.clusterTime().millis()).toByteArray());
+            }
+        }
+    }
+
+    /** Gives up memory, and the oldest blocks. Items come first on a disk that is filling up. */
+    public void tick(Changes changes, long durableNumber) {
+        long now = services.clusterTime().millis();
+        if (blocks.getLast().length() == 0) {
+            openedMillis = now;
+        } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION) {
+            openBlock();
+        }
+        while (end() - cached.getFirst().offset > (long) CACHED_BLOCKS * blockBytes
+                && cached.size() > 1
+                && cached.getFirst().isSaved()
+                && cached.getFirst().savedIn <= durableNumber) {
+            evictedTime = Math.max(evictedTime, cached.getFirst().maxTime());
+            cached.remove().evict();
+        }
+        long first = blocks.getFirst().offset;
+        long room = disk.hasRoom() || disk.awaitsRoom() ? maxBytes : bytes() - bytes() / BLOCKS_PER_RETENTION;
+        while (blocks.size() > 1
+                && blocks.getFirst().isSaved()
+                && (bytes() > room || now - blocks.getFirst().savedMillis > retentionMillis)) {
+            deleteOldest(changes);
+        }
+        boolean aged = coverage.age(now, retentionMillis);
+        if (aged || blocks.getFirst().offset > first) {
+            saveCoverage(changes);
+        }
+    }
+
+    private void deleteOldest(Changes changes) {
+        Block oldest = blocks.remove();
+        cached.remove(oldest);
+        var _ = coverage.trim(oldest.maxTime());
+        changes.deleteRecord(recordOf(oldest));
+    }
+
+    private void openBlock() {
+        Block last = blocks.peekLast();
+        blocks.add(last == null ? new Block(0, coverage.savedOffset) : new Block(last.serial + 1, end()));
+        cached.add(blocks.getLast());
+        openedMillis = last == null ? 0 : Math.max(openedMillis, last.savedMillis);
+    }
+
+    private void saveCoverage(Changes changes) {
+        changes.editHistory(new HistoryEdit.Trim(blocks.getFirst().offset));
+        changes.putRecord(
+                COVERAGE_RECORD,
+                coverage.save().setOffset(blocks.getFirst().offset).build().toByteArray());
+    }
+
+    private static long recordOf(Block block) {
+        return MAX_BLOCKS + block.serial % MAX_BLOCKS;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.meander.server.range.history;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import dev.meander.wire.Change;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.HistoryMark;
+import dev.meander.wire.HistoryState;
+import dev.meander.wire.RangeMeta;
+import java.util.List;
+
+/** Makes the records of one ground replica, with the times that every replica of its range gives them. */
+public final class RangeHistory {
+    /** Where the records go. */
+    public interface Log {
+        void append(HistoryRecord record);
+
+        /** Adds the new records to the checkpoint. */
+        default void save(Changes changes) {}
+    }
+
+    private Log log;
+    private long layers;
+    private long lastTime;
+
+    /** The least time of a record of the entry that is being applied. */
+    private long entryTime;
+
+    private boolean mending;
+
+    public RangeHistory(HistoryState saved, Log log) {
+        this.log = log;
+        this.layers = saved.getLayers();
+        this.lastTime = saved.getTime();
+    }
+
+    /** Completes the meta of the range that two merge into. */
+    public static RangeMeta.Builder merged(RangeMeta left, RangeMeta right, RangeMeta.Builder both) {
+        if (left.hasHistory() || right.hasHistory()) {
+            both.getHistoryBuilder()
+                    .setTime(Math.max(
+                            left.getHistory().getTime(), right.getHistory().getTime()))
+                    .setLayers(
+                            left.getHistory().getLayers() | right.getHistory().getLayers());
+        }
+        return both;
+    }
+
+    public RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        return lastTime == 0
+                ? meta
+                : meta.setHistory(HistoryState.newBuilder().setTime(lastTime).setLayers(layers));
+    }
+
+    public Log log() {
+        return log;
+    }
+
+    /** The {@link HistoryRecord#layerBit}s of those that it records. */
+    public long layers() {
+        return layers;
+    }
+
+    public void discardRecords() {
+        log = _ -> {};
+    }
+
+    public long lastTime() {
+        return lastTime;
+    }
+
+    /** With each checkpoint that holds the replica. */
+    public void save(Changes changes) {
+        if (lastTime != 0) {
+            log.save(changes);
+        }
+    }
+
+    /** Before each entry is applied. */
+    public void begin(HistoryMark mark, Span span) {
+        entryTime = mark.getTime();
+        mending = mark.getMends();
+        long next = (layers | mark.getStart()) & ~mark.getStop();
+        long broken = mending ? layers | next : layers ^ next;
+        layers = next;
+        if (broken != 0) {
+            log.append(HistoryRecord.breakOf(nextTime(), span, broken));
+        }
+    }
+
+    public boolean records(ItemName name) {
+        return layers != 0 && !mending && (layers & HistoryRecord.layerBit(name.bytes(), 0)) != 0;
+    }
+
+    /** The step has stored this row. */
+    public void arrived(ItemName name, Change step, byte[] row) {
+        if (records(name)) {
+            long origin =
+                    step.getFresh() ? HistoryRecord.NO_ORIGIN : step.hasOrigin() ? step.getOrigin() : step.getCell();
+            log.append(HistoryRecord.put(nextTime(), step.getCell(), name, row, origin));
+        }
+    }
+
+    /** The step has taken this row from the cell, or replaced it there. */
+    public void removed(ItemName name, Change step, long cell, byte[] row) {
+        if (records(name)) {
+            log.append(HistoryRecord.removal(nextTime(), cell, name, row, step));
+        }
+    }
+
+    /** The step has erased some items. A drop of version 2 has no one cut, so that no record could stand for it. */
+    public void dropped(DropStep step, Span span) {
+        String layer = step.getDrop().getLayer();
+        long bit = HistoryRecord.layerBits(List.of(layer));
+        if ((layers & bit) != 0) {
+            log.append(
+                    step.getRun() == 0
+                            ? HistoryRecord.breakOf(nextTime(), span, bit)
+                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion()));
+        }
+    }
+
+    private long nextTime() {
+        lastTime = Math.max(entryTime, lastTime + 1);
+        return lastTime;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.meander.sim.cluster;
+
+import com.google.common.collect.Sets;
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.config.Setting;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Following;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.Follower;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.Town;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import dev.meander.wire.Server;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Random consumers of the change feed, and what must hold of them once the faults have ended. */
+public final class Feeds {
+    private final SimCluster cluster;
+    private final World world;
+    private final List<Follower> followers = new ArrayList<>();
+
+    public Feeds(SimCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    /** They begin at any time within so long. */
+    public void start(List<Town> towns, long withinNanos, boolean calm) {
+        cluster.history.unfoldMostWrites();
+        for (long i = world.between(2, 5); i > 0; i--) {
+            Town town = world.pick(towns);
+            Area area = world.chance(0.6) ? null : world.chance(0.7) ? town.circle() : town.box();
+            List<String> layers =
+                    world.pick(List.of(List.of(), List.of(), List.of("bikes"), List.of("fair0", "shops")));
+            int slices = world.pick(List.of(1, 1, 2, 3));
+            Following.Terms terms =
+                    new Following.Terms(layers, area, world.random().nextInt(slices), slices, world.chance(0.5));
+            Follower follower = new Follower(world, cluster.history, List.copyOf(cluster.clients), terms);
+            followers.add(follower);
+            world.after(world.between(1, withinNanos), () -> follower.follow(calm));
+        }
+    }
+
+    public void stop() {
+        followers.forEach(Follower::stop);
+    }
+
+    /** Each must get the rest of its changes, and those must leave the items that an export gives. */
+    public void finish() {
+        if (cluster.running().stream()
+                .allMatch(machine -> machine.host().version().current() < Protocol.SINCE_0_5)) {
+            return;
+        }
+        for (Follower follower : followers) {
+            MeanderException error = follower.catchUp();
+            if (error == null) {
+                compareWithExport(follower.given());
+            } else if (!follower.hasExpired() || !mayHaveLostHistory()) {
+                throw new Violation("liveness", "a feed cannot go on: " + error.getMessage() + cluster.describe());
+            }
+        }
+    }
+
+    private boolean mayHaveLostHistory() {
+        return cluster.settings.nanos(Setting.HISTORY_RETENTION_MS) < world.now()
+                || Stream.of("recovery.runs", "disk.restored").anyMatch(world.counts()::containsKey)
+                || cluster.map().servers().stream().anyMatch(server -> server.getState() != Server.State.ACTIVE);
+    }
+
+    private void compareWithExport(Following feed) {
+        if (feed.terms.area() != null) {
+            return;
+        }
+        world.count("feed.compared");
+        SimClient.Result export = cluster.clients.getLast().readNow(Question.export(feed.terms.layers()));
+        Set<Item> stored =
+                lasting(export.hits().stream().map(Hit::item).filter(item -> feed.terms.wants(Name.of(item))));
+        Set<Item> replayed = lasting(feed.replay().values().stream());
+        Set<Item> wrong =
+                feed.terms.snapshot() ? Sets.symmetricDifference(replayed, stored) : Sets.difference(replayed, stored);
+        if (!wrong.isEmpty()) {
+            throw new Violation("feed: leaves the items", feed + " and an export differ in " + wrong);
+        }
+    }
+
+    /** The others may expire between two reads. */
+    private static Set<Item> lasting(Stream<Item> items) {
+        return items.filter(item -> item.timeLeft() == null).collect(Collectors.toSet());
+    }
+}

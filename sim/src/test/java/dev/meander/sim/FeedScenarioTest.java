@@ -1,0 +1,260 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.meander.client.ChangePage;
+import dev.meander.client.Feed;
+import dev.meander.client.ItemChange;
+import dev.meander.client.ItemChange.Op;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.sim.check.Change;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.check.Following;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.Follower;
+import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
+class FeedScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point SYDNEY = new Point(-33.87, 151.21);
+    private static final Key IN_PARIS = new Key(PARIS.cell(), 0);
+    private static final Key IN_SYDNEY = new Key(SYDNEY.cell(), 0);
+    private static final Map<String, String> NO_MERGES = Map.of("merge.after-ms", "3600000");
+    private static final Feed BIKES = Feed.of("bikes");
+
+    @Test
+    void aMoveBetweenRangesIsOneChangeAndSoAreAnExpiryAndADrop() {
+        Stage stage = twoCities(1, 6, NO_MERGES);
+        Follower follower = follow(stage, false);
+        stage.put(bike(0), PARIS);
+        stage.put(bike(0), SYDNEY);
+        stage.client.writeNow(new Edit(bike(0), null, 0, Change.Condition.NONE));
+        stage.client.writeNow(
+                new Edit(bike(1), PARIS, 0, Change.Condition.NONE, new Details(null, Map.of(), 1000, List.of())));
+        stage.world.runFor(8 * SECONDS);
+        stage.put(bike(0), PARIS);
+        stage.put(bike(1), SYDNEY);
+        stage.client.drop(List.of(bike(0), bike(1)), () -> {});
+        stage.cluster.await("the drop", 10, () -> stage.client.running() == 0);
+        stage.put(bike(1), PARIS);
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes)
+                .map(ItemChange::op)
+                .containsExactly(Op.PUT, Op.PUT, Op.DELETE, Op.PUT, Op.EXPIRE, Op.PUT, Op.PUT, Op.DROP, Op.PUT);
+        stage.finish();
+    }
+
+    @Test
+    void aRangeThatHasMovedTwiceIsReadFromItsFormerServersAfterAPowerLoss() {
+        Stage stage = twoCities(2, 9, NO_MERGES);
+        Follower follower = follow(stage, false);
+        for (int i = 0; i < 2; i++) {
+            bounce(stage, 5);
+            stage.moveAway(IN_PARIS);
+        }
+        bounce(stage, 5);
+        stage.cluster.running().forEach(machine -> machine.stop(true));
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+        bounce(stage, 5);
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(40);
+        stage.finish();
+    }
+
+    @Test
+    void aLostHistoryFileIsMadeUpForByAnotherAndTheLossOfAllIsAnError() {
+        Stage stage = twoCities(3, 3, NO_MERGES);
+        Follower first = follow(stage, false);
+        Follower second = follow(stage, false);
+        bounce(stage, 3);
+        stage.world.runFor(3 * SECONDS);
+        stage.cluster.running().forEach(machine -> machine.stop(false));
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+
+        stage.leader(IN_PARIS).drive.image.loseHistory();
+        assertThat(first.catchUp()).isNull();
+        assertThat(first.given().changes).hasSize(6);
+
+        stage.cluster.machines.forEach(machine -> machine.drive.image.loseHistory());
+        assertThat(second.catchUp()).hasMessageContaining("no server has the history");
+        assertThat(second.hasExpired()).isTrue();
+    }
+
+    @Test
+    void aLayerIsRecordedOnlyWhileItIsReadAndNoCursorPassesTheTimeBetween() {
+        Stage stage = twoCities(4, 3, Map.of("history.retention-ms", "5000"));
+        bounce(stage, 2);
+        assertThat(recordedLayers(stage)).containsOnly(0L);
+
+        Follower absent = follow(stage, false);
+        assertThat(recordedLayers(stage)).doesNotContain(0L);
+        for (int i = 0; i < 2; i++) {
+            stage.world.runFor(6 * SECONDS);
+            stage.put(new Name("shops", "a"), PARIS);
+        }
+        stage.put(bike(1), PARIS);
+        follow(stage, false);
+        stage.put(bike(1), PARIS);
+
+        assertThat(absent.catchUp()).hasMessageContaining("has a gap");
+        assertThat(absent.given().changes).isEmpty();
+    }
+
+    @Test
+    void theOldestChangesGoWhenTheCapIsReached() {
+        Stage stage = twoCities(5, 3, Map.of("history.mb", "1"));
+        Follower slow = follow(stage, false);
+        Follower quick = follow(stage, false);
+        for (int i = 0; i < 30; i++) {
+            stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
+            stage.world.runFor(SECONDS);
+            assertThat(quick.catchUp()).isNull();
+        }
+
+        assertThat(quick.given().changes).hasSize(30);
+        assertThat(slow.catchUp()).hasMessageContaining("expired");
+        stage.finish();
+    }
+
+    @Test
+    void aRangeWithoutAMajorityFailsTheFeedButNotOneOfOtherGround() {
+        Stage stage = twoCities(6, 9, Map.of("merge.after-ms", "3600000", "repair.after-ms", "3600000"));
+        Follower follower = follow(stage, false);
+        Feed sydney = BIKES.inCircle(SYDNEY.lat() - 1, SYDNEY.lon(), 10);
+        Key key = new Key(new Point(SYDNEY.lat() - 1, SYDNEY.lon()).cell(), 0);
+        Key other = key.isBefore(IN_SYDNEY) ? IN_SYDNEY : Key.FIRST;
+        stage.place(other, stage.cluster.machines.subList(3, 6));
+        stage.place(key, stage.cluster.machines.subList(6, 9));
+        String cursor = call(stage, sydney).cursor();
+        bounce(stage, 2);
+        List<Machine> lost = stage.cluster.holders(stage.cluster.rangeOf(other)).subList(0, 2);
+        lost.forEach(machine -> machine.stop(false));
+        stage.world.runFor(5 * SECONDS);
+
+        assertThat(follower.catchUp())
+                .hasMessageContaining(
+                        "ground range " + stage.cluster.rangeOf(other).getId() + " is unavailable");
+        assertThat(call(stage, sydney.after(cursor)).cursor()).isNotEqualTo(cursor);
+
+        lost.forEach(Machine::start);
+        stage.rest();
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(4);
+    }
+
+    @Test
+    void aWaitingCallEndsSoonAfterAChange() {
+        Stage stage = twoCities(7, 6, NO_MERGES);
+        Feed waiting = BIKES.after(call(stage, BIKES).cursor()).waitUpTo(Duration.ofSeconds(60));
+        CompletableFuture<ChangePage> page = stage.client.client.changes(waiting);
+        stage.put(new Name("shops", "a"), PARIS);
+        stage.world.runFor(30_300 * MILLIS);
+        assertThat(page).isNotDone();
+
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(20 * MILLIS);
+        assertThat(page).isCompletedWithValueMatching(done -> done.changes().size() == 1);
+    }
+
+    @Test
+    void aSnapshotOfMovingItemsGivesEachVersionOnce() {
+        Stage stage = twoCities(8, 6, NO_MERGES);
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 10 * MILLIS);
+        stage.populate(20);
+        follow(stage, false);
+        List<Follower> followers = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            for (int number = 0; number < 20; number++) {
+                Edit move = Edit.put(bike(number), (i + number) % 2 == 0 ? PARIS : SYDNEY);
+                stage.world.after(1 + number * 4L * MILLIS, () -> stage.client.write(List.of(move), _ -> {}));
+            }
+            stage.world.runFor(i * 5L * MILLIS);
+            followers.add(follow(stage, true));
+            stage.world.runFor(SECONDS);
+            assertThat(followers.getLast().catchUp()).isNull();
+            assertThat(followers.getLast().given().replay()).hasSize(20);
+        }
+        stage.finish();
+    }
+
+    @Test
+    void aCursorIsSmallAndFitsOnlyItsOwnFeed() {
+        Stage stage = new Stage(9, 3, Map.of("range.max-items", "4"));
+        stage.populate(100);
+        stage.rest();
+        String cursor = call(stage, BIKES).cursor();
+        String ofSlice = call(stage, BIKES.slice(1, 2).after(cursor)).cursor();
+        String ofCircle = call(stage, BIKES.inCircle(1, 2, 3).after(cursor)).cursor();
+
+        assertThat(stage.cluster.ranges(Span.GROUND)).hasSizeGreaterThan(20);
+        assertThat(cursor).hasSizeLessThan(50);
+        Map.of(
+                        "another layer", Feed.of("shops").after(cursor),
+                        "another slice", BIKES.after(ofSlice),
+                        "another area", BIKES.inCircle(1, 2, 4).after(ofCircle),
+                        "malformed", BIKES.after(cursor.substring(0, cursor.length() - 4)))
+                .forEach((cause, feed) ->
+                        assertThatThrownBy(() -> call(stage, feed)).hasMessageContaining(cause));
+        assertThatThrownBy(() -> call(new Stage(10, 3, Map.of()), BIKES.after(cursor)))
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void aClusterThatIsNotUpgradedSaysSo() {
+        assertThatThrownBy(() -> call(Stage.atVersion(2, 11, 3, Map.of()), BIKES))
+                .hasMessageContaining("meander upgrade");
+    }
+
+    private static Stage twoCities(long seed, int servers, Map<String, String> settings) {
+        Stage stage = new Stage(seed, servers, settings);
+        stage.cluster.history.unfoldMostWrites();
+        stage.split(IN_SYDNEY);
+        stage.rest();
+        return stage;
+    }
+
+    private static void bounce(Stage stage, int times) {
+        for (int i = 0; i < times; i++) {
+            stage.put(bike(0), PARIS);
+            stage.put(bike(0), SYDNEY);
+        }
+    }
+
+    private static Follower follow(Stage stage, boolean snapshot) {
+        Following.Terms terms = new Following.Terms(List.of("bikes"), null, 0, 1, snapshot);
+        Follower follower = new Follower(stage.world, stage.cluster.history, List.of(stage.client), terms);
+        assertThat(follower.catchUp()).isNull();
+        return follower;
+    }
+
+    private static ChangePage call(Stage stage, Feed feed) {
+        CompletableFuture<ChangePage> page = stage.client.client.changes(feed);
+        stage.cluster.await("a page", 30, page::isDone);
+        return page.join();
+    }
+
+    private static List<Long> recordedLayers(Stage stage) {
+        return stage.cluster.running().stream()
+                .flatMap(machine -> machine.node().groundReplicas().stream())
+                .map(replica -> replica.state().history().layers())
+                .toList();
+    }
+}

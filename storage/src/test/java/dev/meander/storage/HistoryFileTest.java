@@ -1,0 +1,53 @@
+package dev.meander.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryFileTest {
+    private static final int MIB = 1 << 20;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void bytesAreReadBackAcrossSegmentsAndARestartUntilTheyAreTrimmed() throws IOException {
+        byte[] bytes = new byte[10 * MIB];
+        new Random(1).nextBytes(bytes);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            edit(driver, new HistoryEdit.Append(0, ByteBuffer.wrap(bytes, 0, 1000)));
+            edit(driver, new HistoryEdit.Append(1000, ByteBuffer.wrap(bytes, 1000, bytes.length - 1000)));
+        }
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            assertThat(Arrays.mismatch(read(driver, 0, bytes.length), bytes)).isEqualTo(-1);
+
+            edit(driver, new HistoryEdit.Trim(9 * MIB));
+            assertThat(dir.resolve("data/history").toFile().list()).hasSize(1);
+            assertThat(read(driver, 0, 100)).containsOnly(0);
+            assertThat(read(driver, 9 * MIB, 100)).isEqualTo(Arrays.copyOfRange(bytes, 9 * MIB, 9 * MIB + 100));
+        }
+    }
+
+    private static void edit(Driver driver, HistoryEdit edit) {
+        Changes changes = new Changes();
+        changes.editHistory(edit);
+        driver.checkpoint(changes);
+    }
+
+    private static byte[] read(Driver driver, int offset, int length) {
+        List<byte[]> read = new ArrayList<>();
+        driver.await(done -> driver.disk.readHistory(offset, length, bytes -> {
+            read.add(bytes);
+            done.run();
+        }));
+        return read.getFirst();
+    }
+}
