@@ -6,6 +6,7 @@ import dev.meander.protocol.Rows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,20 +96,26 @@ public final class GroundIndex {
         }
     }
 
-    /** Moves the items at or after the key to a new index. Cuts one path of each layer's tree and shares the rest. */
+    /** Moves the items at or after the key to a new index. Cuts one path of each tree that spans the key. */
     public GroundIndex splitOff(Key from) {
         GroundIndex rest = new GroundIndex();
         rest.mayRepeat = mayRepeat;
-        for (Layer layer : layers.values()) {
-            tally(layer, -1);
-            Layer moved = layer.splitOff(from);
-            tally(layer, 1);
-            if (!moved.isEmpty()) {
-                rest.layers.put(moved.name, moved);
-                rest.tally(moved, 1);
+        for (Iterator<Layer> own = layers.values().iterator(); own.hasNext(); ) {
+            Layer layer = own.next();
+            if (layer.root.endsBefore(from)) {
+                continue;
             }
+            tally(layer, -1);
+            Layer moved = layer;
+            if (layer.root.rank(from) == 0) {
+                own.remove();
+            } else {
+                moved = layer.splitOff(from);
+                tally(layer, 1);
+            }
+            rest.layers.put(moved.name, moved);
+            rest.tally(moved, 1);
         }
-        layers.values().removeIf(Layer::isEmpty);
         return rest;
     }
 

@@ -79,6 +79,11 @@ abstract sealed class Node permits Columns, Branch {
         return new Key(cell(entry), hash(entry));
     }
 
+    /** Whether all rows in and under this node, of which there must be one, are before the key. */
+    final boolean endsBefore(Key key) {
+        return rank(key) == size && (!(this instanceof Branch branch) || branch.children[size - 1].endsBefore(key));
+    }
+
     /** How many entries are before the key. */
     final int rank(Key key) {
         // The ends of spans and pages fall outside most nodes, and two reads side by side can tell.
