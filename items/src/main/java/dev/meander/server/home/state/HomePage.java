@@ -240,8 +240,11 @@ final class HomePage {
                 old.set(at, keys[i], address);
             }
         }
-        oldReceipts.forEach(
-                (at, receipt) -> (old.cell(at) < from ? this : right).receipts.add((int) old.version(at), receipt));
+        oldReceipts.forEach((at, receipt) -> {
+            if (old.cell(at) != REMOVED) {
+                (old.cell(at) < from ? this : right).receipts.add((int) old.version(at), receipt);
+            }
+        });
         return right;
     }
 

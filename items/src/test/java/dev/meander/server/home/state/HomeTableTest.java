@@ -11,6 +11,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.storage.Changes;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,6 +206,25 @@ class HomeTableTest {
         assertThat(names).allMatch(name -> table.get(name).equals(written.contains(name) ? newer : HomeRow.ABSENT));
         assertThat(table.count()[0]).isEqualTo(written.size());
         assertThat(table.memoryBytes()).isBetween(1L, full / 40);
+    }
+
+    @Test
+    void aSplitBetweenAClearingAndItsSweepLeavesNoReceiptsOfTheRemovedRows() {
+        HomeTable table = new HomeTable(START, END);
+        long version = 1_000_000;
+        HomeRow row = new HomeRow(1, version, List.of(new Receipt(7, 1, version, false, false)));
+        ItemName dropped = ItemName.of("a".getBytes(UTF_8), "x".getBytes(UTF_8));
+        table.put(dropped.homeKey().cell(), dropped.bytes(), row);
+        Cut cut = Cut.newBuilder()
+                .setDrop(Drop.newBuilder().setLayer("a"))
+                .setVersion(version)
+                .build();
+        table.clear(new LayerClearing(cut, 1, version, new Changes()), new Changes());
+
+        table.splitOff(END - 1);
+
+        assertThat(table.sweep(START, version, new Changes())).isEqualTo(END - 1);
+        assertThat(table.has(dropped)).isFalse();
     }
 
     @Test
