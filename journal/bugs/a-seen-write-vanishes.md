@@ -40,6 +40,13 @@ Three more costs are worked out, not measured:
 - A pair is reported after two or three ticks without the third, and no longer when its lease has run out. Grants name entries that have been offered, so a longer wait would cost the other follower its lease.
 - While no pair can be recorded, a new leader cannot commit a write that it has inherited, and so grants no lease. A leader therefore hands over only if it hears too few recorders, and not if they are merely unable to log.
 
+## Homes show writes too
+
+We had assumed that every read goes through the ground. But a home says by itself that an item is gone, as soon as it has logged the delete, and it counts logged puts. A get found no item, and after the old copy's return it found it again.
+
+Gating a home's commits would make every write wait for a follower that may be fed only once a tick. So those answers wait instead, until all voters have received what the leader had applied, or the pair is recorded. A get that finds its item does not wait.
+As on the ground, a third voter that stopped together with the other two does not speak for their home.
+
 ## What the change of timing uncovered
 
 - **Moves made pairs.** As first written, the gate did not wait for a voter that is no reader, and a joining one is none. A server that rebooted beside a dead zone then waited. The gate now waits for both ends of a move.
@@ -47,4 +54,5 @@ Three more costs are worked out, not measured:
   had parted from the starting server, but the peers had stopped too soon to save that. The pair reports already had the parting. They are now asked too, and no server waits in any of the 36.
 - **New fellow voters had not sighted each other** until their next beat, so a loss of power just after a move left a server waiting. They now do as they apply the change of members.
 
-**Tests.** `HiddenWritesScenarioTest.aWriteThatWasSeenButNotAcknowledgedStays` asks the leader and the follower, and catches the mutations `pair-seen` and `pair-offer`.
+**Tests.** `HiddenWritesScenarioTest.aWriteThatWasSeenButNotAcknowledgedStays` asks the leader and the follower, and catches the mutations `pair-seen` and `pair-offer`. `aDeleteThatAGetHasShownStays` catches
+`pair-home` and `stopped-home-third`. The seeds now demand that a put or patch which any read has shown is still there, or replaced, once the cluster is at rest.

@@ -348,6 +348,37 @@ class HiddenWritesScenarioTest {
         assertThat(idsIn(after)).containsAll(idsIn(before));
     }
 
+    /** A home says that an item is gone without asking the ground. The third may be cut off too, and not sync in time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteThatAGetHasShownStays(boolean withThird) {
+        begin(1, 12, true);
+        stage.place(GROUND, List.of(otherIn(restored), otherIn(partner), otherIn(third)));
+        world.runFor(5 * SECONDS);
+        stage.lead(HOME, partner);
+        stage.put(bike(0), PLACE);
+        third.drive.syncNanos *= withThird ? 4000 : 1;
+        Runnable heal = cutOff(withThird ? List.of(restored, partner, third) : List.of(restored, partner));
+        DiskImage copy = restored.drive.image.copy();
+        stage.client.write(List.of(new Edit(bike(0), null, 0, Change.Condition.NONE)), _ -> {});
+        world.runFor(100 * MILLIS);
+        Result before = stage.client.readNow(Question.get(bike(0)));
+        if (withThird) {
+            third.stop(true);
+            third.drive.syncNanos /= 4000;
+        }
+        setBack(copy, heal);
+        world.runFor(10 * SECONDS);
+        Stream.of(restored, third).filter(machine -> !machine.up()).forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+        Result after = stage.client.readNow(Question.get(bike(0)));
+        assertThat(before.error() == null
+                        && before.hits().isEmpty()
+                        && !after.hits().isEmpty())
+                .as("gone, and then back")
+                .isFalse();
+    }
+
     private static List<String> idsIn(Result result) {
         return result.hits().stream().map(hit -> hit.item().id()).toList();
     }

@@ -84,6 +84,16 @@ final class Answers {
                 && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
     }
 
+    /** Likewise for a home of this server. With two voters silent it cannot serve, and the next to start decides. */
+    boolean speakForHome(Members home, Set<Long> suspect, LongPredicate parted) {
+        return DiskPeers.votersOf(home)
+                                .distinct()
+                                .filter(node -> node != self && !answers(node))
+                                .count()
+                        != 1
+                || speakFor(home, suspect, parted);
+    }
+
     /** Whether the sender's last report says that it has parted from the other, and the other's shows no later meeting. */
     private boolean reportsParting(long sender, long other) {
         return lastWord(sender, other)

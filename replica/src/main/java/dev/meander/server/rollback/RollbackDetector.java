@@ -62,6 +62,8 @@ public final class RollbackDetector {
         /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
         boolean holdsForAllGround(Predicate<Members> test);
 
+        boolean holdsForOwnHomes(Predicate<Members> test);
+
         /** {@link #mayCommitWith} has become true for some partner. */
         void pairRecorded();
 
@@ -678,6 +680,7 @@ public final class RollbackDetector {
                         .keySet());
         boolean lostPower = !stopped.isEmpty() && stopped.size() == ofPeers.size();
         Set<Long> suspect = 2 * stopped.size() > ofPeers.size() ? Set.of() : stopped;
+        LongPredicate parted = node -> hadPartedFrom(List.of(node));
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
                 // After a loss of power there may be no map yet to count the holders by.
@@ -685,8 +688,8 @@ public final class RollbackDetector {
                 && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
                 && (lostPower
-                        || owner.holdsForAllGround(
-                                ground -> answers.speakFor(ground, suspect, node -> hadPartedFrom(List.of(node)))));
+                        || (owner.holdsForAllGround(ground -> answers.speakFor(ground, suspect, parted))
+                                && owner.holdsForOwnHomes(home -> answers.speakForHome(home, suspect, parted))));
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {

@@ -69,6 +69,9 @@
  * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server,
  * by the word of the peers or the last report of either.
  *
+ * <p>A home says by itself that an item is gone, and how many there are. Such an answer waits until the home's entries
+ * have passed the same gate, so the same holds for them.
+ *
  * <p>A loss of power must not need an operator, and is the limit below. So if most of the peers that answer stopped with
  * this server, the third voter counts all the same. If they all did, (b) is not needed, a report counts for (c) only if
  * some recorder outlived it, and (d) asks only that reports were required at its last beat.

@@ -72,6 +72,11 @@ public final class History {
         return feeds.stream().mapToLong(feed -> FeedCheck.check(feed, items)).sum();
     }
 
+    /** The cluster has come to rest. A write that a read has shown must stay from now on, though its outcome be unknown. */
+    public void rest(long now) {
+        items.values().forEach(item -> item.restBegan = now);
+    }
+
     public void add(Read read) {
         reads.add(read);
     }
@@ -103,6 +108,10 @@ public final class History {
                 Timeline timeline = items.get(Name.of(hit.item()));
                 if (timeline == null) {
                     throw new Violation("never written", hit.item() + " came back: " + read);
+                }
+                if (read.end() < timeline.restBegan) {
+                    timeline.newestSeen =
+                            Math.max(timeline.newestSeen, hit.item().version());
                 }
                 if (read.question().values()) {
                     timeline.observe(hit.item(), read);

@@ -17,6 +17,11 @@ final class Timeline {
     /** Those that have succeeded, once it is resolved. */
     private List<Change> drops = List.of();
 
+    /** When the cluster came to rest, and the highest version that a read had shown by then. */
+    long restBegan = Long.MAX_VALUE;
+
+    long newestSeen;
+
     Timeline(Name name) {
         this.name = name;
         Change nothing = new Change(0, name, null, 0, Change.Condition.NONE, Details.NONE, -2);
@@ -111,8 +116,9 @@ final class Timeline {
 
     /** The writes that a read between these times may take for the item's last. */
     List<Change> visible(long begin, long end) {
-        long newestVersion = 0;
-        long latestBegin = Long.MIN_VALUE;
+        long newestVersion = begin >= restBegan ? newestSeen : 0;
+        // The delete that stands for the empty store ends before 0.
+        long latestBegin = newestVersion == 0 ? Long.MIN_VALUE : 0;
         for (Change change : changes) {
             if (change.saved() && change.end < begin) {
                 newestVersion = Math.max(newestVersion, change.version);

@@ -72,6 +72,7 @@ public final class Aftermath {
             served(client, result.excused() ? null : result.error());
         }
         checkDisks(cluster);
+        cluster.history.rest(world.now());
         cluster.await(
                 "every server to count as caught up",
                 PATIENCE_SECONDS,

@@ -34,6 +34,25 @@ class HistoryTest {
     }
 
     @Test
+    void aWriteThatWasSeenStaysOnceTheClusterIsAtRest() {
+        search(35, hit(write(BIKE, NEAR, 20, 30, Outcome.UNKNOWN, 0, false), 2));
+        search(45, hit(first, 1));
+        history.rest(100);
+        history.check();
+        search(110, hit(first, 1));
+        expect("stale item");
+    }
+
+    @Test
+    void soDoesAnItemThatWasNeverSaved() {
+        Change unknown = write(new Name("bikes", "2"), NEAR, 20, 30, Outcome.UNKNOWN, 0, false);
+        search(35, hit(first, 1), hit(unknown, 2));
+        history.rest(100);
+        search(110, hit(first, 1));
+        expect("missing item");
+    }
+
+    @Test
     void neverNeither() {
         write(BIKE, NEAR, 20, 40, Outcome.SAVED, 2, true);
         search(25);

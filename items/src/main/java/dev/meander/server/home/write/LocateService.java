@@ -97,6 +97,11 @@ public final class LocateService {
         final LocateRequest request;
         final Caller reply;
 
+        /** The answer, once it is made, and the entry that it is as of. */
+        Message.@Nullable Builder made;
+
+        long madeAt;
+
         Call(Replica home, Key key, @Nullable ItemName name, LocateRequest request, Caller reply) {
             this.home = home;
             this.key = key;
@@ -109,7 +114,7 @@ public final class LocateService {
         void confirmed() {
             HomeState state = (HomeState) home.state();
             if (state.resident() && isAnswerable(state, key)) {
-                queue.submit(home.id(), (_, _, _) -> answer(key), reply);
+                queue.submit(home.id(), (_, _, mayWait) -> release(key, mayWait), reply);
             } else if (reading >= MAX_READING) {
                 reply.accept(Wire.failed(
                         Failure.Code.OVERLOADED, "the server has too many reads of homes waiting for its disk"));
@@ -117,9 +122,29 @@ public final class LocateService {
                 reading++;
                 replicas.beforeFlush(() -> read(readUpTo -> {
                     reading--;
-                    reply.accept(answer(readUpTo));
+                    Message.Builder answer = release(readUpTo, true);
+                    if (answer != null) {
+                        reply.accept(answer);
+                    } else {
+                        queue.submit(home.id(), (_, _, mayWait) -> release(readUpTo, mayWait), reply);
+                    }
                 }));
             }
+        }
+
+        /** The answer, or null while it waits for the pair gate. An item that a get finds need not, as the ground bears it out. */
+        Message.@Nullable Builder release(Key readUpTo, boolean mayWait) {
+            if (made == null) {
+                made = answer(readUpTo);
+                madeAt = home.applied();
+            }
+            LocateReply found = made.getLocateReply();
+            if (made.hasFailure()
+                    || (name != null && found.getPlacesCount() + found.getArrivingCount() > 0)
+                    || (isLed() && home.pairGate.mayShow(madeAt))) {
+                return made;
+            }
+            return mayWait && isLed() ? null : Message.newBuilder().setFailure(home.notLeader());
         }
 
         void read(Consumer<Key> done) {

@@ -11,12 +11,13 @@ import java.util.function.LongFunction;
 
 /**
  * Keeps a write that some voter of a ground range lacks from committing, and so from being shown or acknowledged, until the
- * cluster has recorded that its leader commits with the voter that has it. {@code server.rollback} says why.
+ * cluster has recorded that its leader commits with the voter that has it. {@code server.rollback} says why. A
+ * home commits freely, since its writes pass the ground's gate. Only its answers that no ground bears out wait here.
  *
  * <p>If two servers die while they are recorded as a pair, each must wait for the other. So a voter that is expected to
  * have the write in a moment is waited for, and no pair is reported.
  */
-final class PairGate implements CommitGate {
+public final class PairGate implements CommitGate {
     /** A leader that cannot get its report recorded for so long may lack links that its partner has. */
     private static final int HAND_OVER_TICKS = 20;
 
@@ -31,6 +32,9 @@ final class PairGate implements CommitGate {
 
     private long heldAtTick;
     private long overdue;
+
+    /** In a home, the last entry that has passed. */
+    private long shown;
 
     private int closedTicks;
 
@@ -61,6 +65,24 @@ final class PairGate implements CommitGate {
         return admitted;
     }
 
+    /** For a home's leader: whether an answer may show this committed entry. If not, ask again. */
+    public boolean mayShow(long index) {
+        if (index <= shown
+                || !host.hasPairReports()
+                || raft.findVoter(voter -> raft.received(voter) < index) == 0
+                || (!expectsAll() && isPairRecorded(index))) {
+            shown = Math.max(shown, index);
+            return true;
+        }
+        if (index > held) {
+            held = index;
+            // A follower that is fed in batches gets its entries with the round, and says so in its reply.
+            var _ = raft.confirm();
+            replica.wake();
+        }
+        return false;
+    }
+
     private static boolean isWrite(Command command) {
         return command.hasSteps() || command.hasDrop();
     }
@@ -70,7 +92,7 @@ final class PairGate implements CommitGate {
         return partner == 0 || host.mayCommitWith(Ids.nodeOf(partner));
     }
 
-    /** Whether every voter is worth waiting for. Writes wait for a reader anyway, and a move is soon over. */
+    /** Whether every voter is worth waiting for. Ground waits for a reader anyway, and a move is soon over. */
     boolean expectsAll() {
         return raft.findVoter(voter -> voter != replica.self() && !keepsUp(voter)) == 0;
     }
@@ -79,24 +101,31 @@ final class PairGate implements CommitGate {
         RangeDescriptor range = replica.descriptor();
         return raft.received(voter) >= overdue
                 && !peers.isOverdue(Ids.nodeOf(voter))
-                && (voter == range.getJoining()
+                && (replica.kind() == RangeKind.HOME
+                        || voter == range.getJoining()
                         || voter == range.getLeaving()
                         || range.getReadersList().contains(voter));
     }
 
-    /** Commits what may no longer have to wait. */
+    /** Lets through what no longer has to wait. */
     void review() {
         if (!raft.isLeader()) {
             held = 0;
         } else if (held > raft.commit()) {
             raft.advanceCommit();
+        } else if (held > passed()) {
+            var _ = mayShow(held);
         }
+    }
+
+    private long passed() {
+        return replica.kind() == RangeKind.HOME ? shown : raft.commit();
     }
 
     void tick() {
         overdue = heldAtTick;
         heldAtTick = held;
-        closedTicks = overdue > raft.commit() ? closedTicks + 1 : 0;
+        closedTicks = overdue > passed() ? closedTicks + 1 : 0;
     }
 
     /** A successor answers no query until it has committed these writes, so it must stand a better chance. */

@@ -63,7 +63,7 @@ public final class Replica implements Member {
     private final RaftOutput raftOutput;
     private final RoleTracker role;
     final Quiescence quiescence;
-    final PairGate pairGate;
+    public final PairGate pairGate;
     public final LeaseHolder lease;
     public final LogTruncation logTruncation;
     final LogBudget.Account account;
