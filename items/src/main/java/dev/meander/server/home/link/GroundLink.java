@@ -42,6 +42,8 @@ final class GroundLink implements Detour.Traveller {
     private final Map<LinkWindow.Sent, Consumer<Message>> awaited = new LinkedHashMap<>();
     private final List<Question> questions = new ArrayList<>();
     private final Set<GroundTarget> waiting = new LinkedHashSet<>();
+    private final Set<GroundTarget> resting = new LinkedHashSet<>();
+    private long restEndNanos = Long.MIN_VALUE / 2;
     /** Those of some range on the server, which are likely to reach it. */
     private Members neighbours = Members.getDefaultInstance();
 
@@ -105,6 +107,18 @@ final class GroundLink implements Detour.Traveller {
     void await(GroundTarget target) {
         waiting.add(target);
         caller.flushSoon(this);
+    }
+
+    /** Lets the target send so long after the last such burst, together with all others that rest. */
+    void rest(GroundTarget target, long nanos) {
+        if (resting.add(target) && resting.size() == 1) {
+            long now = services.loop().nanos();
+            restEndNanos = Math.max(now, restEndNanos + nanos);
+            services.loop().schedule(restEndNanos - now, () -> {
+                resting.forEach(GroundTarget::endRest);
+                resting.clear();
+            });
+        }
     }
 
     /** Steps go at once, so they need {@link #room}. A request without any waits its turn. */

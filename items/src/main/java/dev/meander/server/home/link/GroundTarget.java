@@ -62,6 +62,10 @@ final class GroundTarget {
     private boolean due;
     private boolean probing;
     private boolean notesFull;
+    /** For how long the range has asked that steps be gathered. */
+    private long restNanos;
+    /** Those that wait have been gathered for that long. */
+    private boolean rested;
 
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
         this.services = services;
@@ -170,6 +174,7 @@ final class GroundTarget {
         if (!steps.isEmpty() && !leader.isLost() && mayCall()) {
             sendWhatFits();
         }
+        rested &= !steps.isEmpty();
         if (!probing && !leader.isResting() && (!probes.isEmpty() || (leader.isLost() && !steps.isEmpty()))) {
             sendProbe(leader.node());
         }
@@ -221,6 +226,11 @@ final class GroundTarget {
         flushSoon();
     }
 
+    void endRest() {
+        rested = true;
+        flushSoon();
+    }
+
     void flushSoon() {
         if (!due) {
             due = true;
@@ -232,6 +242,10 @@ final class GroundTarget {
         GroundLink link = link(leader.node());
         if (calls.isEmpty() && isSilent(leader.node())) {
             leader.missed(leader.nextVoter(hint), !probes.isEmpty());
+            return;
+        }
+        if (link != null && restNanos > 0 && !rested) {
+            link.rest(this, restNanos);
             return;
         }
         int sent = 0;
@@ -278,6 +292,7 @@ final class GroundTarget {
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
         notesFull = reply.getNotesFull();
+        restNanos = 1000L * reply.getRestMicros();
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
