@@ -66,8 +66,7 @@ final class Balancer {
 
     /** What the server would gain by shedding a little of everything. */
     private double burden(Site site) {
-        return score.imbalance(site, 0, 0, 0)
-                - score.imbalance(site, -0.01 * territories.unit(), -0.01 * site.calmWork, -0.01 * site.surgeWork);
+        return score.imbalance(site, 0, 0) - score.imbalance(site, -0.01 * territories.unit(), -0.01 * site.calmWork);
     }
 
     void takeTurn(Site giver) {
@@ -194,10 +193,9 @@ final class Balancer {
                 barred[i] = !to.canReplace(giver, mine.get(i).goal);
             }
             List<Piece> patch = new ArrayList<>();
-            double gain = score.imbalance(giver, 0, 0, 0) + score.imbalance(to, 0, 0, 0);
+            double gain = score.imbalance(giver, 0, 0) + score.imbalance(to, 0, 0);
             double size = 0;
             double calm = 0;
-            double surge = 0;
             int next = seed >= 0 ? seed : mostAttached(pull, held, barred);
             while (next >= 0 && size < MAX_PATCH * territories.unit() && patch.size() < MAX_PATCH_RANGES) {
                 Piece piece = mine.get(next);
@@ -206,13 +204,11 @@ final class Balancer {
                 gain += pull[next] - held[next] - score.price(piece, giver, to);
                 size += piece.size;
                 calm += piece.calmWork;
-                surge += piece.surgeWork;
                 for (int link = 0; link < inner[next].length; link++) {
                     pull[inner[next][link]] += innerLoss[next][link];
                     held[inner[next][link]] -= innerLoss[next][link];
                 }
-                double net =
-                        gain - score.imbalance(giver, -size, -calm, -surge) - score.imbalance(to, size, calm, surge);
+                double net = gain - score.imbalance(giver, -size, -calm) - score.imbalance(to, size, calm);
                 if (net > bestGain) {
                     bestGain = net;
                     bestPatch = List.copyOf(patch);

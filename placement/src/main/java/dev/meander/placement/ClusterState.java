@@ -35,11 +35,15 @@ public record ClusterState(
         LONG_FULL
     }
 
-    /** A server is up when it reports and has confirmed its disk. */
-    public record ServerState(Server server, boolean up, Room room, long silentMillis, Hardware hardware) {
+    /**
+     * A server is up when it reports and has confirmed its disk.
+     *
+     * @param busy how near to saturation it has been for the last few seconds, from 0 to 1
+     */
+    public record ServerState(Server server, boolean up, Room room, long silentMillis, Hardware hardware, double busy) {
         /** One with room to spare, whose hardware is not known. */
         public ServerState(Server server, boolean up, long silentMillis) {
-            this(server, up, Room.SPARE, silentMillis, Hardware.getDefaultInstance());
+            this(server, up, Room.SPARE, silentMillis, Hardware.getDefaultInstance(), 0);
         }
 
         public boolean isFull() {
@@ -47,7 +51,7 @@ public record ClusterState(
         }
 
         public ServerState with(Room other) {
-            return new ServerState(server, up, other, silentMillis, hardware);
+            return new ServerState(server, up, other, silentMillis, hardware, busy);
         }
     }
 
@@ -58,12 +62,12 @@ public record ClusterState(
      * @param load as last reported
      * @param lasting the traffic that has kept up for the last few seconds
      * @param usual the traffic of the last minute or so
-     * @param habit the traffic of the last half hour, in which the last few minutes hardly count
      * @param recentMoves its moves of the last minutes, made while it had traffic
      * @param pending an order that was sent and does not show in the descriptor yet
      * @param divisible false for a while after it was told to split by load and did not
      * @param ageMillis time since the range was made or split
      * @param coldMillis time since then, or since it was last {@link Policy#WARM}
+     * @param movedMillis time since one of its replicas last moved
      */
     public record RangeState(
             RangeDescriptor range,
@@ -71,10 +75,10 @@ public record ClusterState(
             RangeLoad load,
             Traffic lasting,
             Traffic usual,
-            Traffic habit,
             double recentMoves,
             @Nullable Order pending,
             boolean divisible,
             long ageMillis,
-            long coldMillis) {}
+            long coldMillis,
+            long movedMillis) {}
 }

@@ -14,7 +14,6 @@ final class Merges {
     /** A merge holds up the writes of its right half for a moment, so a server takes part in few at once. */
     private static final int MOST_AT_ONCE = 4;
 
-    private final Sites sites;
     private final Territories ground;
     private final Policy policy;
     private final Orders orders;
@@ -22,11 +21,9 @@ final class Merges {
     private final int[] merging;
     private double size;
     private double heat;
-    private double work;
 
     Merges(Sites sites, Territories ground, Policy policy, Orders orders) {
         merging = new int[sites.all.size()];
-        this.sites = sites;
         this.ground = ground;
         this.policy = policy;
         this.orders = orders;
@@ -43,15 +40,14 @@ final class Merges {
     /** Then takes them again, in key order. */
     void consider(Piece piece) {
         double ownHeat = policy.heat(piece.state.load());
-        double ownWork = piece.state.lasting().work() / sites.workUnit();
-        boolean cold = piece.state.coldMillis() >= policy.mergeMillis()
+        boolean cold = !piece.warm
+                && !piece.isCrowded()
                 && piece.state.leader() != 0
                 && !piece.weakened()
                 && !isBesideRisingLoad(piece);
         if (!cold
                 || size + piece.size > MOST_SIZE
                 || heat + ownHeat > MOST_HEAT
-                || work + ownWork > Splits.SURGE_PART
                 || (!run.isEmpty() && !run.getLast().span.end().equals(piece.span.start()))) {
             finish();
         }
@@ -59,7 +55,6 @@ final class Merges {
             run.add(piece);
             size += piece.size;
             heat += ownHeat;
-            work += ownWork;
         }
     }
 
@@ -82,7 +77,6 @@ final class Merges {
         run.clear();
         size = 0;
         heat = 0;
-        work = 0;
     }
 
     private void gather() {

@@ -41,7 +41,6 @@ public final class ModelCluster {
         private Span span;
         private long leader;
         private boolean divisible = true;
-        private Traffic habit = Traffic.NONE;
         private long cutRound;
         private long warmRound;
         private @Nullable RangeDescriptor descriptor;
@@ -109,7 +108,9 @@ public final class ModelCluster {
                 .setCores(cores)
                 .build();
         changeServer(
-                id, state -> new ServerState(state.server(), state.up(), state.room(), state.silentMillis(), hardware));
+                id,
+                state -> new ServerState(
+                        state.server(), state.up(), state.room(), state.silentMillis(), hardware, state.busy()));
     }
 
     public Collection<ServerState> servers() {
@@ -127,12 +128,6 @@ public final class ModelCluster {
         this.traffic = traffic;
         memory = memory.roused();
         ranges.values().forEach(range -> range.load = null);
-    }
-
-    /** As if the traffic had gone on for an hour. Until then it counts as new. */
-    public void makeHabit() {
-        memory = memory.roused();
-        ranges.values().forEach(range -> range.habit = Traffic.of(load(range)));
     }
 
     public void setForecast(@Nullable Forecast forecast) {
@@ -209,12 +204,12 @@ public final class ModelCluster {
                     load(range),
                     Traffic.of(load(range)),
                     Traffic.of(load(range)),
-                    range.habit,
                     0,
                     null,
                     range.divisible,
                     (rounds - range.cutRound) * ROUND_MILLIS,
-                    (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS));
+                    (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS,
+                    Long.MAX_VALUE));
         }
         return new ClusterState(List.copyOf(servers.values()), states, true, true, forecast);
     }
@@ -272,7 +267,6 @@ public final class ModelCluster {
         Range right = add(new Span(key, left.span.end()), left.nodes, left.leader);
         resize(left, key);
         left.cutRound = rounds;
-        left.habit = Traffic.NONE;
         return right;
     }
 

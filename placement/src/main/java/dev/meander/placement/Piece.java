@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Piece {
     /** One more than it takes to move every replica. Traffic that asks for more is not steady enough to follow. */
     private static final double RESTLESS_MOVES = 3.5;
-    /** A surge passes, so its searches should not drag the ground around it along with its pieces. */
-    private static final double SURGE_SEARCH_WEIGHT = 0.15;
 
-    private static final double HABIT_LEEWAY = 1.5;
     private static final long NEW_MILLIS = 2000;
 
     final RangeState state;
@@ -31,9 +28,13 @@ final class Piece {
     final List<Site> goal = new ArrayList<>(Policy.COPIES + 1);
     /** What a move has to copy, as a share of a full range. */
     final double stored;
+    /** It has been {@link Policy#WARM} too lately to merge. */
+    final boolean warm;
+    /** It has enough traffic to hold a crowd. */
+    private final boolean loaded;
     /** The traffic that it is placed by. */
     Traffic traffic = Traffic.NONE;
-    /** That traffic in microseconds a second on each replica: what its size explains, and the rest. */
+    /** That traffic in microseconds a second on each replica: what its size explains, and a crowd's beyond that. */
     double calmWork;
 
     double surgeWork;
@@ -60,6 +61,8 @@ final class Piece {
         kind = RangeKind.of(span.start());
         stored = policy.fullness(
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
+        warm = state.coldMillis() < policy.mergeMillis();
+        loaded = warm || policy.load(state.lasting(), 1) > Policy.LEAST_CROWD_LOAD;
         pinned = state.recentMoves() > RESTLESS_MOVES;
         Members members = range.getMembers();
         for (int i = 0; i < members.getVotersCount(); i++) {
@@ -75,25 +78,27 @@ final class Piece {
     }
 
     /**
-     * Work above what its size explains is a surge, and counts within seconds. The rest counts as it proves usual. So
-     * do searches that have become a habit: spreading them as widely as a surge would make each ask many servers for
-     * good.
+     * The balancer sees only the work that its size explains, as that proves usual. A loaded range with more holds a crowd,
+     * and is left to {@link Crowds}, also through a lull.
      */
     void weigh(double explained) {
-        double calmLimit = Math.max(explained, HABIT_LEEWAY * state.habit().readMicros() / Policy.COPIES);
-        calmWork = Math.min(calmLimit, state.usual().work());
-        surgeWork = Math.max(0, state.lasting().work() - calmLimit);
+        calmWork = Math.min(explained, state.usual().work());
+        surgeWork = loaded ? Math.max(0, state.lasting().work() - explained) : 0;
         Traffic calm = state.usual().worth(calmWork);
-        Traffic surge = state.lasting().worth(surgeWork);
-        // Close to 1 only once the surge has gone on for minutes, and is simply how this ground is.
-        double proven = surgeWork == 0
-                ? 0
-                : StrictMath.pow(
-                        Math.min(1, state.usual().work() / state.lasting().work()), 4);
-        searches = calm.readMicros() + Math.max(SURGE_SEARCH_WEIGHT, proven) * surge.readMicros();
-        // The rates of the pieces of a split take a moment to come apart.
-        pinned |= state.load().getUnmeasured() && state.load().getReadMicros() > 0;
-        traffic = calm.plus(surge);
+        searches = calm.readMicros();
+        pinned |= isCrowded() || (warm && state.usual().work() > explained) || isBeingMeasured();
+        traffic = isCrowded() ? state.lasting() : calm;
+    }
+
+    boolean isCrowded() {
+        return surgeWork > 0;
+    }
+
+    /** The rates of the pieces of a split take a moment to come apart. */
+    boolean isBeingMeasured() {
+        return isNew()
+                && state.load().getUnmeasured()
+                && Traffic.of(state.load()).work() > 0;
     }
 
     boolean isNew() {

@@ -3,7 +3,6 @@ package dev.meander.placement;
 import dev.meander.geo.Key;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.protocol.RangeKind;
-import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -21,9 +20,7 @@ public final class Planner {
     private static final double LEAST_GROUND_UNIT = 1.5;
 
     private static final double LEAST_HOME_UNIT = 1e-9;
-    /**
-     * A surge is the work of a range beyond both this much of a mean server's and a multiple of what its size explains.
-     */
+    /** A range may have this much of a mean server's work, or this multiple of what its size explains, and hold no crowd. */
     private static final double SURGE_WORK = 0.01;
 
     private static final double SURGE_DENSITY = 3;
@@ -151,14 +148,7 @@ public final class Planner {
         for (Piece piece : ground.pieces) {
             double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
             ground.weigh(piece, explained * sites.workUnit());
-            int ways = Splits.waysForSurge(piece, sites, policy);
-            if (ways > 1 && !piece.busy) {
-                orders.add(
-                        piece, piece.order().setSplit(Order.Split.newBuilder().setWays(ways)));
-            }
-            // Moving it whole would only move the problem, and hold up the split.
-            piece.pinned |= ways > 1;
-            reshaping |= piece.surgeWork > 0 && piece.isNew();
+            reshaping |= piece.isCrowded() && piece.isNew();
         }
     }
 
@@ -228,6 +218,7 @@ public final class Planner {
         }
         if (kind == RangeKind.GROUND) {
             groundLinks = links;
+            new Crowds(sites, ground, policy, orders).relieve();
         }
         if (!toBalance.isEmpty()) {
             Balancer balancer = new Balancer(sites, territories, links, new Score(sites, territories, kind));

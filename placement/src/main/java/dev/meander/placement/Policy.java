@@ -29,6 +29,12 @@ public record Policy(
     /** A range above this heat is not cold. */
     public static final double WARM = 0.3;
 
+    /** The least share of a core that a crowd takes, unless its range is warm. */
+    static final double LEAST_CROWD_LOAD = 0.01;
+
+    /** A core is taken to be full with this many times {@link #busyMicros}. */
+    private static final double FULL_PER_BUSY = 10;
+
     static final int HOME_ITEMS_FACTOR = 4;
 
     /**
@@ -47,12 +53,23 @@ public record Policy(
      * server is short. One range's writes are applied by one thread, so their limit stays.
      */
     public Policy onCores(double cores) {
-        return with(hotWrites, hotReadMicros + spareReadMicros(cores), busyMicros);
+        double readMicros = hotReadMicros * (1 + LIMITS_PER_SPARE_CORE * Machines.spare(cores));
+        return new Policy(
+                maxItems,
+                maxBytes,
+                hotWrites,
+                readMicros,
+                minReplicas,
+                busyMicros,
+                repairMillis,
+                zoneRepairMillis,
+                mergeMillis);
     }
 
-    /** The searches of one range, over all its replicas, that servers of so many cores carry on their spare ones. */
-    double spareReadMicros(double cores) {
-        return hotReadMicros * LIMITS_PER_SPARE_CORE * Machines.spare(cores);
+    /** An estimate of the share of a server that one replica with this traffic takes. Only searches use several cores. */
+    double load(Traffic traffic, double cores) {
+        double reading = traffic.readMicros() / COPIES;
+        return (traffic.work() - reading + reading / Math.max(1, Machines.spare(cores))) / (FULL_PER_BUSY * busyMicros);
     }
 
     /** The work of this mix at which a server of so many cores is busy: with its writes or with its searches. */
@@ -63,26 +80,11 @@ public record Policy(
         return busyMicros * Math.min(applyThreads / writing, searchers);
     }
 
-    /** For servers that can do this share of a fast one's work. */
-    public Policy atSpeed(double speed) {
-        return with(speed * hotWrites, speed * hotReadMicros, speed * busyMicros);
-    }
-
-    /** The same for the planner, which leaves it to each server to say how hot its ranges are for it. */
-    public Policy withSlowest(double speed) {
-        return with(hotWrites, hotReadMicros, speed * busyMicros);
-    }
-
-    private Policy with(double writes, double readMicros, double busy) {
-        return new Policy(
-                maxItems, maxBytes, writes, readMicros, minReplicas, busy, repairMillis, zoneRepairMillis, mergeMillis);
-    }
-
-    /** Load as a share of the load at which the range splits. Its leader may know better. */
+    /** Load as a share of the load at which the range splits. */
     public double heat(RangeLoad load) {
         double reads =
                 (load.getReadMicros() - load.getRepeatedMicros()) / Math.max(hotReadMicros, load.getHotReadMicros());
-        return Math.max(load.getHeat(), heat(load.getWrites(), 0) + reads);
+        return heat(load.getWrites(), 0) + reads;
     }
 
     public double heat(double writes, double readMicros) {

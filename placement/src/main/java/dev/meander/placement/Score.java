@@ -15,8 +15,6 @@ final class Score {
     private static final double SIZE_WEIGHT = 5;
     private static final double CALM_BAND = 0.3;
     private static final double CALM_WEIGHT = 2;
-    private static final double SURGE_BAND = 0.2;
-    private static final double SURGE_WEIGHT = 30;
     /** The weights above give way where searches gain much. These are walls, which keep the worst server in bounds. */
     private static final double FULL_BAND = 0.15;
 
@@ -37,7 +35,6 @@ final class Score {
     private final double unit;
     private final double workUnit;
     private final double calmTotal;
-    private final double surgeTotal;
     private final double[] searches;
     private final double copyPrice;
 
@@ -47,7 +44,6 @@ final class Score {
         unit = territories.unit();
         workUnit = sites.workUnit();
         calmTotal = sites.all.stream().mapToDouble(site -> site.calmWork).sum() / Policy.COPIES;
-        surgeTotal = sites.all.stream().mapToDouble(site -> site.surgeWork).sum() / Policy.COPIES;
         double reads =
                 territories.pieces.stream().mapToDouble(piece -> piece.searches).sum();
         double seen = MOST_SEEN * Math.min(1, reads / (workUnit * Math.max(1, sites.staying.size()) / 2));
@@ -60,16 +56,12 @@ final class Score {
     }
 
     /** The cost of a server's imbalance, were it to gain this much size and work. A large one counts as several. */
-    double imbalance(Site site, double size, double calmWork, double surgeWork) {
+    double imbalance(Site site, double size, double calmWork) {
         double excess = territories.excess(site) + size / (unit * site.scale);
         double cost = SIZE_WEIGHT * beyond(Math.abs(excess), SIZE_BAND) + FULL_WEIGHT * beyond(excess, FULL_BAND);
         if (ground) {
-            double calm = site.calmWork + calmWork - calmTotal * site.share;
-            double surge = site.surgeWork + surgeWork - surgeTotal * site.share;
-            double ownUnit = workUnit * site.scale;
-            cost += CALM_WEIGHT * beyond(calm / ownUnit, CALM_BAND)
-                    + SURGE_WEIGHT * beyond(surge / ownUnit, SURGE_BAND)
-                    + BUSY_WEIGHT * beyond((calm + surge) / ownUnit, BUSY_BAND);
+            double calm = (site.calmWork + calmWork - calmTotal * site.share) / (workUnit * site.scale);
+            cost += CALM_WEIGHT * beyond(calm, CALM_BAND) + BUSY_WEIGHT * beyond(calm, BUSY_BAND);
         }
         return cost * site.scale;
     }

@@ -35,13 +35,15 @@ final class Site {
     final boolean reserved;
     /** Its part of its machine. */
     double cores;
+    /** How near it has lately been to saturation, by its own measurement: 0 to 1. */
+    double busy;
     /** What it can carry, in mean servers. */
     double scale = 1;
     /** Its fair part of one copy of everything. All shares add up to the number of copies. */
     double share;
     /** Microseconds a second, on the replicas that it is meant to hold. */
     double calmWork;
-    /** The same for ranges in a surge, which are kept apart so that a surge moves them and not the cold ground. */
+    /** The same for its crowds, which are kept apart so that they move no calm ground. */
     double surgeWork;
 
     Site(int index, long id, int zone, int machine, Standing standing, boolean reserved) {

@@ -10,14 +10,11 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes; surges too
- * lumpy to spread; and everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in
+ * The splits that a range cannot see the need for: homes, so that every server leads its part of the writes, and
+ * everything ahead of a bulk import. Coarse cuts come first and the rest once the pieces are in
  * place, so that no server ever holds all the ranges of a large import.
  */
 final class Splits {
-    /** The work of one piece of a surge, in mean servers. */
-    static final double SURGE_PART = 0.2;
-
     static final int MAX_WAYS = 32;
     /** Enough for the balancer to bend a small cluster's borders before anything moves. */
     private static final int LEAST_COARSE_PARTS = 128;
@@ -46,23 +43,6 @@ final class Splits {
                 && homes.size() < 3 * this.servers
                 && mostLed > UNEVEN_LEADERS
                 && parts(widestHome, this.servers) == 1;
-    }
-
-    /**
-     * A range that is not hot by its leader's measure may still be too large a part of a server's work to be placed.
-     * Searches that the spare cores of its smallest server can carry are no part of that.
-     */
-    static int waysForSurge(Piece piece, Sites sites, Policy policy) {
-        double cores = Double.POSITIVE_INFINITY;
-        double scale = Double.POSITIVE_INFINITY;
-        for (Site site : piece.now) {
-            cores = Math.min(cores, site.cores);
-            scale = Math.min(scale, site.scale);
-        }
-        double carried = Math.min(piece.traffic.readMicros(), policy.spareReadMicros(cores)) / Policy.COPIES;
-        double surge = (piece.surgeWork - carried) / (scale * sites.workUnit());
-        boolean tooLarge = surge > 2 * SURGE_PART && piece.state.divisible() && sites.staying.size() > Policy.COPIES;
-        return tooLarge && !piece.isNew() ? (int) Math.ceil(surge / SURGE_PART) : 1;
     }
 
     /** A home's share of all names. */

@@ -2,6 +2,7 @@ package dev.meander.placement;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Circle;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
@@ -475,22 +477,86 @@ class PlannerTest {
         assertThat(cluster.ranges(Span.GROUND).size()).isLessThanOrEqualTo(ranges + 1);
     }
 
-    @Test
-    void searchesThatBecomeAHabitAreGatheredOnFewerServersAndThenRest() {
-        ModelCluster cluster = grown("abc".repeat(8));
-        long[] crowd = Arrays.copyOfRange(CELLS, 7000, 7300);
-        Span hot = new Span(new Key(crowd[0], 0), new Key(crowd[crowd.length - 1], 0));
-        cluster.setTraffic(span -> traffic(span, crowd, 0.15));
+    /** Each stadium has a hundred cells from its index on, and so many writes a second. One server is full with 50,000. */
+    private static void fill(ModelCluster cluster, double writes, int... stadiums) {
+        long[] seats = Arrays.stream(stadiums)
+                .boxed()
+                .flatMapToLong(first -> Arrays.stream(CELLS, first, first + 100))
+                .toArray();
+        cluster.setTraffic(span -> RangeLoad.newBuilder()
+                .setWrites((float) (writes * Forecast.count(seats, span) / 100))
+                .build());
         rest(cluster);
-        int spread = sums(cluster, hot, range -> 1).size();
+    }
 
-        cluster.makeHabit();
+    private static Set<Long> hosts(ModelCluster cluster) {
+        return groups(cluster).stream().flatMap(Set::stream).collect(toSet());
+    }
+
+    private static Set<Set<Long>> groups(ModelCluster cluster) {
+        return cluster.ranges(Span.GROUND).stream()
+                .filter(range -> POLICY.heat(cluster.load(range)) > Policy.WARM)
+                .map(range -> Set.copyOf(range.nodes()))
+                .collect(toSet());
+    }
+
+    private static void measure(ModelCluster cluster, Set<Long> nodes, DoubleSupplier busy) {
+        nodes.forEach(node -> cluster.changeServer(
+                node,
+                state -> new ServerState(state.server(), true, Room.SPARE, 0, state.hardware(), busy.getAsDouble())));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 30000, 3", "8, 50000, 6", "40, 50000, 6", "8, 100000, 12", "2, 100000, 6"})
+    void aCrowdTakesTheFewestServersThatHaveRoomForIt(int perZone, double writes, int servers) {
+        ModelCluster cluster = grown("abc".repeat(perZone));
+        fill(cluster, writes, 7000);
+
+        assertThat(hosts(cluster)).hasSize(servers);
+        assertThat(groups(cluster))
+                .as("groups of three, of each of which a search needs one server")
+                .hasSize(servers / 3);
+    }
+
+    @Test
+    void threeCrowdsShareNoServer() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        fill(cluster, 50_000, 7000, 22_000, 52_000);
+
+        assertThat(hosts(cluster)).hasSize(18);
+    }
+
+    @Test
+    void aSmallCrowdLeavesServersThatItSaturatesUnlessAllAreSaturated() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        measure(cluster, holders(cluster), () -> 1);
+        fill(cluster, 3500, 7000);
+        assertThat(hosts(cluster)).hasSize(3);
+
+        measure(cluster, holders(cluster), () -> 0.5);
+        measure(cluster, hosts(cluster), () -> 1);
+        for (int round = 0; hosts(cluster).size() == 3; round++) {
+            assertThat(round).isLessThan(5);
+            cluster.round();
+        }
+        measure(cluster, hosts(cluster), () -> 0.8);
         rest(cluster);
-        assertThat(sums(cluster, hot, range -> 1).size()).isLessThan(spread);
-        assertThat(peakWork(cluster, 24)).isLessThan(2);
-        long copied = cluster.itemsCopied();
-        cluster.makeHabit();
-        rest(cluster);
+        assertThat(hosts(cluster)).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabc", "-----", "abcabcabcabcabcabc"})
+    void aSteadyCrowdComesToRestWhateverTheServersMeasure(String zones) {
+        ModelCluster cluster = grown(zones);
+        fill(cluster, 50_000, 7000);
+        SplittableRandom noise = new SplittableRandom(4);
+        long copied = 0;
+        for (int second = 0; second < 600; second++) {
+            copied = second <= 400 ? cluster.itemsCopied() : copied;
+            measure(cluster, holders(cluster), () -> noise.nextInt(3) / 2.0);
+            cluster.round();
+        }
+
         assertThat(cluster.itemsCopied()).isEqualTo(copied);
     }
 

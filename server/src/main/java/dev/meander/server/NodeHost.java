@@ -192,12 +192,7 @@ final class NodeHost implements Host {
 
     @Override
     public double busy() {
-        return replicas.loadEstimator.busy();
-    }
-
-    @Override
-    public double speed() {
-        return replicas.loadEstimator.speed();
+        return replicas.loadEstimator.lastingBusy();
     }
 
     @Override

@@ -21,11 +21,11 @@ class StadiumScenarioTest {
     private static final int CROWD = 600;
     private static final int WRITES_PER_STEP = 40;
 
-    /** A radius of 0 puts the whole crowd on one coordinate. */
+    /** The crowd is too much for three servers. A radius of 0 puts the whole crowd on one coordinate. */
     @ParameterizedTest
     @ValueSource(doubles = {250, 0})
     void aSurgeSplitsSpreadsAndMergesBackWhileEveryAnswerStaysWhole(double radius) {
-        Stage stage = new Stage(1, 12, Map.of("range.hot-writes", "60", "placement.busy-ms", "1"));
+        Stage stage = new Stage(1, 12, Map.of("range.hot-writes", "240", "placement.busy-ms", "1"));
         Point centre = new Point(48.85, 2.35);
         Town stadium = new Town(stage.world, centre, 250, 0);
         List<Point> seats = IntStream.range(0, CROWD)
@@ -45,11 +45,11 @@ class StadiumScenarioTest {
                             .mapToObj(seat -> Edit.put(bike(seat), seats.get(seat)))
                             .toList(),
                     outcomes -> assertThat(outcomes).allMatch(outcome -> outcome.error() == null));
-            stage.world.runFor(200 * MILLIS);
+            stage.world.runFor(50 * MILLIS);
             if (stage.cluster.ranges(Span.GROUND).size() > 1) {
                 firstSplit = Math.min(firstSplit, stage.world.now() - start);
             }
-            if (step % 10 == 0) {
+            if (step % 40 == 0) {
                 Result result = stage.client.readNow(Question.search(stage.town.whole()));
                 assertThat(result.error()).isNull();
                 assertThat(result.hits()).hasSize(CROWD);

@@ -114,9 +114,6 @@ public final class PlacementCommand implements Callable<Integer> {
         List<Row> rows = new ArrayList<>();
         rows.add(measure("scattered", Arrangement.scattered(cluster, seed), population, cluster.itemsCopied()));
         rows.add(measure("contiguous", Arrangement.contiguous(cluster), population, cluster.itemsCopied()));
-        rows.add(measure("staggered, traffic new", Arrangement.planned(cluster), population, 0));
-        cluster.makeHabit();
-        settle(cluster, "an hour of it");
         rows.add(measure("staggered", Arrangement.planned(cluster), population, 0));
         addServers(cluster, servers + Math.ceilDiv(servers * addedPercent, 100));
         long copied = cluster.itemsCopied();

@@ -80,15 +80,12 @@ public interface Host {
     /** Whether its disk has long stopped working, so that no range can count on it. */
     boolean diskHangs();
 
-    /** The work that fills this node, as a share of what fills a fast one. */
-    double speed();
-
     Hardware hardware();
 
     /** Its part of its machine, which only the control range can know. */
     void setCores(double cores);
 
-    /** How near it is to saturation, from 0 to 1. */
+    /** How near it has been to saturation for the last few seconds, from 0 to 1. */
     double busy();
 
     /** Notes the broken links that this node knows of. */

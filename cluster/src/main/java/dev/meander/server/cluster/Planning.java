@@ -116,9 +116,8 @@ final class Planning {
                 view.sized() && (view.tiled() || now - startNanos > Timing.silence(host.map())),
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
-        Policy current = policy.withSlowest(rangeTracker.calibration.slowest());
         Memory last = memory;
-        host.loop().compute(() -> Planner.plan(state, current, last), this::finish);
+        host.loop().compute(() -> Planner.plan(state, policy, last), this::finish);
     }
 
     private void finish(Plan plan) {

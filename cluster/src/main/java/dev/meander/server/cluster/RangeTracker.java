@@ -47,6 +47,7 @@ final class RangeTracker {
         Key end = Key.FIRST;
         long bornNanos;
         long warmNanos;
+        long movedNanos = Long.MIN_VALUE / 2;
         long seenNanos;
 
         @Nullable
@@ -87,12 +88,11 @@ final class RangeTracker {
             if (moves >= 0 && range.getMoves() == moves + 1 && traffic.usual().replicaWork() > 1) {
                 recentMoves++;
             }
+            movedNanos = moves >= 0 && range.getMoves() > moves ? nanos : movedNanos;
             end = newEnd;
             moves = range.getMoves();
         }
     }
-
-    final LoadCalibration calibration = new LoadCalibration();
 
     private final Host host;
     private final Policy policy;
@@ -106,7 +106,6 @@ final class RangeTracker {
     /** An import's writes say nothing of the traffic to come, so placement does not follow them. */
     void record(Report report, boolean importing) {
         long now = host.loop().nanos();
-        calibration.record(report, now);
         for (RangeHint hint : report.getRangesList()) {
             host.map().learn(hint);
             entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
@@ -190,13 +189,13 @@ final class RangeTracker {
                 range,
                 now - entry.reportedNanos < Timing.silence(host.map()) ? entry.leader : 0,
                 entry.load,
-                entry.traffic.lasting().times(entry.load.getCrowded() ? calibration.crowdCost() : 1),
+                entry.traffic.lasting(),
                 entry.traffic.usual(),
-                entry.traffic.habit(),
                 entry.recentMoves,
                 entry.pending,
                 now >= entry.divisibleNanos,
                 (now - entry.bornNanos) / Timing.MILLI,
-                (now - entry.warmNanos) / Timing.MILLI);
+                (now - entry.warmNanos) / Timing.MILLI,
+                (now - entry.movedNanos) / Timing.MILLI);
     }
 }

@@ -75,7 +75,6 @@ final class Reporter {
         Report.Builder report = Report.newBuilder()
                 .setServer(host.self())
                 .setHardware(host.hardware())
-                .setSpeed((float) host.speed())
                 .setBusy((float) host.busy())
                 .setStalled((float) stalls.share())
                 .setFull(!host.hasRoom())

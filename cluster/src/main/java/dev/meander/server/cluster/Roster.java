@@ -55,6 +55,7 @@ final class Roster {
         Hardware hardware = Hardware.getDefaultInstance();
         Setup setup = Setup.getDefaultInstance();
         double work;
+        double busy;
         double stalled;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
@@ -216,7 +217,8 @@ final class Roster {
                         isUp(member, now),
                         room(member, now),
                         (now - member.servedNanos) / Timing.MILLI,
-                        member.hardware))
+                        member.hardware,
+                        member.busy))
                 .toList();
     }
 
@@ -347,6 +349,7 @@ final class Roster {
         member.relayedTo = report.getRelayedToList();
         member.relay = report.getRelay();
         member.hardware = report.getHardware();
+        member.busy = report.getBusy();
         member.setup = report.getSetup();
         member.catchingUp = report.getCatchingUp();
         member.tight = report.getTight();

@@ -104,10 +104,10 @@ final class StatusReport {
                         idle,
                         Traffic.NONE,
                         Traffic.NONE,
-                        Traffic.NONE,
                         0,
                         null,
                         false,
+                        0,
                         0,
                         0))
                 .toList();

@@ -2,11 +2,10 @@ package dev.meander.server.cluster;
 
 import dev.meander.placement.Traffic;
 
-/** One range's traffic, seen three ways. None follows a burst, which is over before a move could help. */
+/** One range's traffic, seen two ways. Neither follows a burst, which is over before a move could help. */
 final class TrafficHistory {
     private static final double RECENT_NANOS = 1.5 * Timing.SECOND;
     private static final double USUAL_NANOS = 60.0 * Timing.SECOND;
-    private static final double HABIT_NANOS = 900.0 * Timing.SECOND;
     private static final long PERIOD_NANOS = 1500 * Timing.MILLI;
     /** How far above its lowest report of the last few seconds a rate may be, and still count as lasting. */
     private static final double LEEWAY = 1.7;
@@ -15,10 +14,6 @@ final class TrafficHistory {
 
     private Traffic recent = Traffic.NONE;
     private Traffic usual = Traffic.NONE;
-    /** The habit follows this, so that it sets off slowly: a twentieth of the way in five minutes, half in 25. */
-    private Traffic forming = Traffic.NONE;
-
-    private Traffic habit = Traffic.NONE;
     /** The lowest reports of this period and of the two before. A new range is taken at its word in the first. */
     private final Traffic[] lows = {UNKNOWN, UNKNOWN, UNKNOWN};
 
@@ -35,8 +30,6 @@ final class TrafficHistory {
         reportNanos = nowNanos;
         recent = lows[1].equals(UNKNOWN) ? fresh : recent.towards(fresh, elapsed / (elapsed + RECENT_NANOS));
         usual = usual.towards(fresh, elapsed / (elapsed + USUAL_NANOS));
-        forming = forming.towards(fresh, elapsed / (elapsed + HABIT_NANOS));
-        habit = habit.towards(forming, elapsed / (elapsed + HABIT_NANOS));
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             System.arraycopy(lows, 0, lows, 1, lows.length - 1);
@@ -53,9 +46,5 @@ final class TrafficHistory {
 
     Traffic usual() {
         return usual;
-    }
-
-    Traffic habit() {
-        return habit;
     }
 }

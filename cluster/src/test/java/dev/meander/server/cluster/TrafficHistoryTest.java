@@ -38,14 +38,6 @@ class TrafficHistoryTest {
     }
 
     @Test
-    void trafficBecomesAHabitInAnHourAndNotInFiveMinutes() {
-        report(1000, 300);
-        assertThat(history.habit().writes()).isLessThan(50);
-        report(1000, 3300);
-        assertThat(history.habit().writes()).isGreaterThan(900);
-    }
-
-    @Test
     void aNewPieceOfASurgeCountsWithoutThatWait() {
         assertThat(report(10_000, 2)).isGreaterThan(6000);
     }

@@ -203,6 +203,7 @@ public final class StepService {
         }
         survey();
         reply.setAllWritable(allWritable).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        reply.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
         return Message.newBuilder().setStepReply(reply);
     }
 

@@ -62,6 +62,9 @@ public final class Queries {
      * @param otherWork the share of that thread's time, 0 to 1, that reads cannot have
      */
     public QueryService serviceOn(Loop thread, DoubleSupplier otherWork) {
+        if (!thread.equals(services.loop())) {
+            replicas.loadEstimator.watchQueryThread(thread);
+        }
         ReadLog log = new ReadLog();
         logs.add(log);
         hasSpareThreads = logs.size() <= services.settings().queryThreads();

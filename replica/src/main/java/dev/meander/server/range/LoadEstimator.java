@@ -1,10 +1,13 @@
 package dev.meander.server.range;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.util.concurrent.AtomicDouble;
 import dev.meander.geo.Span;
 import dev.meander.placement.Machines;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.Failover;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -14,25 +17,22 @@ import dev.meander.server.range.core.SplitPolicy;
 import dev.meander.server.range.memory.Residency;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 
-/**
- * How near this server is to saturation, and from that how much work it can do. The limits of load in the settings
- * suit a fast core. A server with cores to spare raises the limit of searches, and one that proves slower lowers both.
- */
+/** How near this server is to saturation, which of its ranges hold a crowd, and how far a crowd must give way. */
 public final class LoadEstimator {
-    /** The estimated work, in microseconds a second, that fills a fast core. Estimates leave out the fixed costs. */
-    private static final double FULL_WORK = 400_000;
-    /** With less work, or with more time to spare, fixed costs would make any server look slow. */
-    private static final double LEAST_WORK = 10_000;
-
     private static final double LEAST_BUSY = 0.5;
-    private static final double LEAST_SPEED = 1.0 / 8;
+    /** A busy loop works in larger batches, but searches just queue. */
+    private static final double FULL_QUERY_THREAD = 0.75;
+
+    private static final int LASTING_PERIODS = 4;
     private static final long PERIOD_NANOS = 500_000_000;
     private static final long LATE_NANOS = 3_000_000;
-    private static final double FALL_PER_PERIOD = 0.5;
-    private static final double RISE_PER_PERIOD = 0.03;
     private static final double LATE_PER_TICK = 0.1;
 
     /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
@@ -42,6 +42,12 @@ public final class LoadEstimator {
     private static final double SHARE_KEPT_PER_TICK = 0.85;
     private static final double SHARE_REGAINED_PER_TICK = 0.03;
 
+    /** Refusing a crowd's searches relieves a server only if they are at least this share of its work. */
+    private static final double LEAST_SHED_WORK = 1.0 / 3;
+
+    /** Under the wait at which homes take a range to be late. */
+    private static final long MAX_REST_NANOS = 150_000_000;
+
     private final Services services;
     private final ReplicaTable table;
     private final Peers peers;
@@ -49,9 +55,10 @@ public final class LoadEstimator {
 
     private final DoubleSupplier meter;
     /** The limits for this server's cores. */
-    private Policy configured;
-    /** The same at its speed. */
     private Policy policy;
+
+    private final List<AtomicDouble> queryThreads = new ArrayList<>();
+    private final Queue<Double> periods = EvictingQueue.create(LASTING_PERIODS);
 
     private long tickNanos;
     private long periodNanos;
@@ -59,7 +66,7 @@ public final class LoadEstimator {
     private double lateShare;
 
     private double busy;
-    private double speed = 1;
+    private boolean searchesCrowd;
     private double cores = 1;
     private double groundWork;
     private double groundItems;
@@ -72,15 +79,15 @@ public final class LoadEstimator {
         this.residency = residency;
 
         this.meter = services.loop().busyMeter();
-        this.configured = services.settings().placement();
-        this.policy = configured;
+        this.policy = services.settings().placement();
+        periods.add(0.0);
         this.tickNanos = services.loop().nanos();
         this.periodNanos = tickNanos;
     }
 
     public void setCores(double cores) {
         this.cores = cores;
-        configured = services.settings().placement().onCores(cores);
+        policy = services.settings().placement().onCores(cores);
     }
 
     /** Whether a backlog of writes may come from a failure, or from loading an import's ranges, and so will pass. */
@@ -102,14 +109,40 @@ public final class LoadEstimator {
         return residency.isWarming() ? failover.catchUpNanos() : failover.stallNanos();
     }
 
-    /** From 0 to 1. */
+    /** Of the loop, from 0 to 1. */
     public double busy() {
         return busy;
     }
 
-    /** The work that fills this server, as a share of what fills a fast one. At most 1. */
-    public double speed() {
-        return speed;
+    /** The least that the loop, or the query threads if they are busier, have had to do in the last two seconds. */
+    public double lastingBusy() {
+        return Collections.min(periods);
+    }
+
+    /** Counts this thread's work from now on. */
+    public void watchQueryThread(Loop thread) {
+        AtomicDouble reading = new AtomicDouble();
+        queryThreads.add(reading);
+        thread.execute(() -> keepReading(thread, thread.busyMeter(), reading));
+    }
+
+    private static void keepReading(Loop thread, DoubleSupplier meter, AtomicDouble reading) {
+        thread.schedule(PERIOD_NANOS, () -> {
+            reading.set(meter.getAsDouble());
+            keepReading(thread, meter, reading);
+        });
+    }
+
+    /**
+     * For how long each home should gather its steps for a range that is led here, so that all of them together make about
+     * one call in a round trip. Every server sends some of a crowd's writes, and in packets of their own they would fill
+     * the network that the searches need. A range with fewer steps than that waits for nothing.
+     */
+    public long restNanos(Replica replica) {
+        long roundTrip = peers.roundTripNanos();
+        return traffic(replica).writes() * (double) roundTrip > 1e9 && !residency.isImporting()
+                ? Math.clamp((services.map().serverCount() - Policy.COPIES) * roundTrip, 0, MAX_REST_NANOS)
+                : 0;
     }
 
     /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */
@@ -123,15 +156,11 @@ public final class LoadEstimator {
 
     /**
      * The share of a crowd's searches to serve. It falls while the machine is too busy to carry its peers' messages in
-     * time, which the queue of reads does not show if the network takes more of the machine than the loop does.
+     * time, which the queue of reads does not show if the network takes more of the machine than the loop does. The searches
+     * of a crowd that mostly writes are all served.
      */
     public double crowdShare() {
         return crowdShare;
-    }
-
-    /** Ground with no crowd on it keeps the configured limits: smaller pieces of it would be no easier to place. */
-    private Policy policyFor(Replica replica) {
-        return speed < 1 && isCrowded(replica) ? policy : configured;
     }
 
     SplitPolicy.Range viewOf(Replica replica) {
@@ -153,12 +182,7 @@ public final class LoadEstimator {
 
             @Override
             public Policy policy() {
-                return policyFor(replica);
-            }
-
-            @Override
-            public boolean isCrowded() {
-                return LoadEstimator.this.isCrowded(replica);
+                return policy;
             }
 
             @Override
@@ -180,12 +204,15 @@ public final class LoadEstimator {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
-        crowdShare = busy > LEAST_BUSY && peers.roundTripNanos() > CHOKED_NANOS
+        crowdShare = searchesCrowd && busy > LEAST_BUSY && peers.roundTripNanos() > CHOKED_NANOS
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             busy = Math.max(meter.getAsDouble(), lateShare);
+            double searching =
+                    queryThreads.stream().mapToDouble(AtomicDouble::get).sum();
+            periods.add(Math.clamp(searching / FULL_QUERY_THREAD / Math.max(1, Machines.spare(cores)), busy, 1));
             weigh();
         }
     }
@@ -196,20 +223,17 @@ public final class LoadEstimator {
         groundItems = 0;
         for (Replica replica : table.all()) {
             Traffic traffic = traffic(replica);
-            // Speed is that of one core, and searches are shared among several.
-            work += new Traffic(traffic.writes(), traffic.readMicros() / (1 + Machines.spare(cores))).totalWork();
+            work += traffic.totalWork();
             if (replica.kind() == RangeKind.GROUND) {
                 groundWork += traffic.totalWork();
                 groundItems += (double) replica.state().items();
             }
         }
-        // Time to spare is no proof of speed, but the work done sets a floor at once, as when a server has warmed up.
-        double shown = Math.clamp(work / Math.max(busy, LEAST_BUSY) / FULL_WORK, LEAST_SPEED, 1);
-        // Where every server holds every range, smaller pieces relieve nobody.
-        boolean telling =
-                busy >= LEAST_BUSY && work >= LEAST_WORK && services.map().serverCount() > Policy.COPIES;
-        speed = Math.max(shown, speed + (telling ? (shown - speed) * FALL_PER_PERIOD : (1 - speed) * RISE_PER_PERIOD));
-        policy = configured.atSpeed(speed);
+        double crowdSearches = table.overlapping(Span.GROUND).stream()
+                .filter(this::isCrowded)
+                .mapToDouble(replica -> traffic(replica).readMicros())
+                .sum();
+        searchesCrowd = crowdSearches / crowdShare > LEAST_SHED_WORK * work;
     }
 
     /** The writes that a server leads stand for those that it follows too. */

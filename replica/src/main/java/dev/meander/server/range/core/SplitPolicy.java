@@ -8,7 +8,6 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Policy;
-import dev.meander.placement.Traffic;
 import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Rate;
 import dev.meander.server.base.Services;
@@ -22,8 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides when and where a range splits: by size at the quantiles of its items, by load at those of the keys lately
- * written and the centres lately searched. A crowd's load counts as what it will be in a few seconds if it goes on
- * rising.
+ * written and the centres lately searched.
  */
 public final class SplitPolicy {
     /** A crowd's ground makes this many times as much work, for its size, as the server's other ground. */
@@ -45,11 +43,6 @@ public final class SplitPolicy {
     /** Rates need this long, after a split or an election, to be worth acting on. */
     private static final long MEASURE_NANOS = 400_000_000L;
 
-    private static final double TREND_NANOS = 2e9;
-    /** The lag of a smoothed rate, and the time that it takes to split a range and move its pieces. */
-    private static final double AHEAD_NANOS = 4e9;
-    /** A surge is usually still growing, and pieces that are hot again at once split again rather than move. */
-    private static final double HEADROOM = 2;
     /** Each cut may shift by one of this many steps per part, to fall on a rounder cell border. */
     private static final int STEPS_PER_PART = 10;
 
@@ -62,11 +55,8 @@ public final class SplitPolicy {
         /** Whether its state can give its quantiles; if not, it will soon. */
         boolean knowsQuantiles();
 
-        /** The limits that hold for it now. */
+        /** The limits for this server's cores. */
         Policy policy();
-
-        /** Whether it has far more than its share of this server's work. */
-        boolean isCrowded();
 
         boolean isImporting();
 
@@ -92,10 +82,6 @@ public final class SplitPolicy {
     private long countAtTick;
     private long measuringNanos;
     private long tickNanos;
-    /** Its traffic, smoothed once more. It lags by {@link #TREND_NANOS}, so the gap between the two gives the slope. */
-    private Traffic earlier = Traffic.NONE;
-    /** The heat that it is heading for. */
-    private double forecast;
 
     private double heat;
 
@@ -136,9 +122,7 @@ public final class SplitPolicy {
         load.setWrites((float) writes.perSecond())
                 .setReadMicros((float) readMicros)
                 .setRepeatedMicros((float) repeated(readMicros))
-                .setCrowded(isCrowded())
                 .setHotReadMicros((float) range.policy().hotReadMicros())
-                .setHeat((float) forecast)
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
     }
 
@@ -151,21 +135,18 @@ public final class SplitPolicy {
             writes.restart(nowNanos);
             measuringNanos = nowNanos;
         }
-        Traffic now = new Traffic(loadWrites(), readMicros - repeated(readMicros));
-        boolean measured = isMeasured(nowNanos);
         double elapsed = (double) (nowNanos - tickNanos);
         tickNanos = nowNanos;
         if ((double) (writeCount - countAtTick) * 1e9 >= writes.perSecond() / 2 * elapsed) {
             writtenNanos = nowNanos;
         }
         countAtTick = writeCount;
-        earlier = measured ? earlier.towards(now, elapsed / (elapsed + TREND_NANOS)) : now;
-        heat = range.policy().heat(now.writes(), now.readMicros());
-        double rise = isCrowded() ? Math.max(0, heat - range.policy().heat(earlier.writes(), earlier.readMicros())) : 0;
-        boolean wasCool = forecast <= 1;
-        forecast = measured && kind == RangeKind.GROUND ? heat + rise * AHEAD_NANOS / TREND_NANOS : 0;
+        boolean wasCool = heat <= 1;
+        heat = isMeasured(nowNanos) && kind == RangeKind.GROUND
+                ? range.policy().heat(loadWrites(), readMicros - repeated(readMicros))
+                : 0;
         // The tick before may be long ago, as an idle range skips them.
-        if (forecast <= 1 || wasCool) {
+        if (heat <= 1 || wasCool) {
             coolNanos = nowNanos;
         }
     }
@@ -173,10 +154,6 @@ public final class SplitPolicy {
     /** Searches that span many pieces cost each piece as much again, so smaller pieces would only multiply this. */
     private double repeated(double readMicros) {
         return readMicros * Math.min(1, repeatedReads.perSecond() / Math.max(1, ownReads.perSecond()));
-    }
-
-    private boolean isCrowded() {
-        return kind == RangeKind.GROUND && range.isCrowded();
     }
 
     private boolean isMeasured(long nowNanos) {
@@ -194,7 +171,7 @@ public final class SplitPolicy {
         boolean due = hotNanos >= HOT_FOR_NANOS
                 && isStillLoaded(nowNanos, readMicros)
                 && (hotNanos >= LASTING_NANOS || !isOneOfMany());
-        return due ? byLoad(ways(HEADROOM * forecast, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
+        return due ? byLoad(ways(heat, MAX_HOT_WAYS), nowNanos, readMicros) : List.of();
     }
 
     /** Whether much of the other ground that is led here is loaded too, and not far less densely. Of a few, all must be. */

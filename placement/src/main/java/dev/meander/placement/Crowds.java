@@ -1,0 +1,152 @@
+package dev.meander.placement;
+
+import dev.meander.wire.Order;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Relieves the servers that a crowd leaves short of room. Spreading has a price, so a crowd stays where it is until then.
+ * Half of it then goes, in one stretch, to one other server for each replica.
+ *
+ * <p>This settles whatever the servers measure. Nothing else moves a crowd for balance, and a server only takes pieces if
+ * it then has less of the crowds than the giver had. So under steady traffic each step lowers the sum of the squares of
+ * those loads. Measurements only decide whether the next step is taken.
+ */
+final class Crowds {
+    /** A server is short if it has no room for its crowds to grow by this share. */
+    private static final double GROWTH = 0.25;
+    /** A taker must be less busy than the giver by this much. If all are saturated, spreading would only add to that. */
+    private static final double LEAST_GAP = 0.15;
+    /** A taker ends up with at most this share of the crowds that the giver had, so that noise cannot undo the step. */
+    private static final double MOST_TAKEN = 0.8;
+    /** For a move to show in a server's measurement. */
+    private static final long MEASURE_MILLIS = 2000;
+
+    private final Sites sites;
+    private final Territories ground;
+    private final Policy policy;
+    private final Orders orders;
+    /** By server: its crowds have just moved or split, so their load is not known. */
+    private final boolean[] unsettled;
+    /** By server: the share of it that its crowds are estimated to take. */
+    private final double[] loads;
+    /** By server: how busy it is, or will be after this round's moves. */
+    private final double[] busy;
+
+    Crowds(Sites sites, Territories ground, Policy policy, Orders orders) {
+        this.sites = sites;
+        this.ground = ground;
+        this.policy = policy;
+        this.orders = orders;
+        unsettled = new boolean[sites.all.size()];
+        loads = new double[sites.all.size()];
+        busy = new double[sites.all.size()];
+        ground.pieces.forEach(this::note);
+        sites.all.forEach(site -> busy[site.index] = Math.max(busy[site.index], site.busy));
+    }
+
+    private void note(Piece piece) {
+        for (Site site : piece.goal) {
+            double load = policy.load(piece.traffic, site.cores);
+            busy[site.index] += load;
+            loads[site.index] += piece.isCrowded() ? load : 0;
+        }
+        boolean moving = piece.busy || !piece.arrived() || piece.state.movedMillis() < MEASURE_MILLIS;
+        if ((piece.isCrowded() && moving) || piece.isBeingMeasured()) {
+            piece.now.forEach(site -> unsettled[site.index] = true);
+            piece.goal.forEach(site -> unsettled[site.index] = true);
+        }
+    }
+
+    void relieve() {
+        for (Site site : sites.staying) {
+            if (isShort(site)) {
+                halve(site);
+            }
+        }
+    }
+
+    private boolean isShort(Site site) {
+        double load = loads[site.index];
+        return load > 0 && !site.silent() && !unsettled[site.index] && busy[site.index] + GROWTH * load > 1;
+    }
+
+    private void halve(Site site) {
+        List<Piece> crowd = ground.heldBy(site).stream()
+                .filter(Piece::isCrowded)
+                .sorted(Comparator.comparingInt(piece -> piece.index))
+                .toList();
+        List<Piece> half = lighterHalf(crowd, site);
+        if (load(half, site) < (1 - MOST_TAKEN) * loads[site.index]) {
+            crowd.stream().max(Comparator.comparingDouble(Piece::work)).ifPresent(this::split);
+        } else if (handOver(half, site)) {
+            // The other replicas go too, or they would soon be short themselves, and each cut the crowd differently.
+            half.stream()
+                    .flatMap(piece -> piece.goal.stream().filter(piece.now::contains))
+                    .distinct()
+                    .toList()
+                    .forEach(other -> handOver(half, other));
+        }
+    }
+
+    /** Of the most even cut along the curve. */
+    private List<Piece> lighterHalf(List<Piece> crowd, Site site) {
+        double whole = loads[site.index];
+        double before = 0;
+        int cut = 0;
+        for (Piece piece : crowd) {
+            double load = policy.load(piece.traffic, site.cores);
+            if (before + load / 2 > whole / 2) {
+                break;
+            }
+            before += load;
+            cut++;
+        }
+        return before < whole / 2 ? crowd.subList(0, cut) : crowd.subList(cut, crowd.size());
+    }
+
+    private boolean handOver(List<Piece> half, Site giver) {
+        List<Piece> part =
+                half.stream().filter(piece -> piece.goal.contains(giver)).toList();
+        Traffic traffic = traffic(part);
+        Site taker = sites.staying.stream()
+                .filter(site -> busy[site.index] + LEAST_GAP <= busy[giver.index]
+                        && loads[site.index] + policy.load(traffic, site.cores) <= MOST_TAKEN * loads[giver.index]
+                        && part.stream().allMatch(piece -> site.canReplace(giver, piece.goal)))
+                .min(Comparator.comparingDouble(
+                        site -> busy[site.index] + loads[site.index] + policy.load(traffic, site.cores)))
+                .orElse(null);
+        if (taker == null || part.stream().anyMatch(Piece::weakened)) {
+            return false;
+        }
+        for (Piece piece : part) {
+            ground.take(piece, giver);
+            ground.give(piece, taker);
+        }
+        add(giver, -policy.load(traffic, giver.cores));
+        add(taker, policy.load(traffic, taker.cores));
+        return true;
+    }
+
+    private void add(Site site, double load) {
+        unsettled[site.index] = true;
+        loads[site.index] += load;
+        busy[site.index] += load;
+    }
+
+    /** On a slow server, a range that its leader finds cool enough may still be too much. Its parts must not merge again. */
+    private void split(Piece piece) {
+        int ways = (int) Math.min(Policy.COPIES, policy.load(piece.traffic, 1) / (1.25 * Policy.LEAST_CROWD_LOAD));
+        if (ways > 1 && piece.state.divisible() && !piece.busy) {
+            orders.add(piece, piece.order().setSplit(Order.Split.newBuilder().setWays(ways)));
+        }
+    }
+
+    private double load(List<Piece> pieces, Site site) {
+        return policy.load(traffic(pieces), site.cores);
+    }
+
+    private static Traffic traffic(List<Piece> pieces) {
+        return pieces.stream().map(piece -> piece.traffic).reduce(Traffic.NONE, Traffic::plus);
+    }
+}
