@@ -276,6 +276,7 @@ public final class QueryService {
                 area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
         boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
+        reply.setWhole(whole && request.getSpansCount() == 0);
         if (request.getWindowMicros() > 0 && !whole) {
             // A sole reply needs only the notes that are not complete, however long it has waited.
             long windowNanos =
