@@ -219,8 +219,13 @@ final class ImportCommand extends ClientCommand implements Report {
                 layOut(client);
             }
             Loader loader = new Loader(
-                    List.of(client.async()::batch, second.async()::batch), client.readMap(ClusterMap::serverCount));
-            transfer(in, loader, loader::finish, loader::saved);
+                    List.of(Loader.Sender.of(client.async()), Loader.Sender.of(second.async())),
+                    client.readMap(ClusterMap::serverCount));
+            Runnable finish = () -> {
+                loader.finish();
+                Layout.finish(client);
+            };
+            transfer(in, loader, finish, loader::saved);
         }
     }
 

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import dev.meander.client.internal.BulkLoad;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
+import dev.meander.client.internal.ImportEnd;
 import dev.meander.client.internal.LayerDrop;
 import dev.meander.client.internal.SplitBatch;
 import dev.meander.client.internal.call.AwaitMap;
@@ -134,6 +136,19 @@ public final class AsyncClient implements AutoCloseable {
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
         return SplitBatch.submit(specs(writes), loops);
+    }
+
+    /**
+     * As {@link #batch}, and several times as fast for thousands of plain puts of new items. The writes of one item keep their
+     * order within the call, but not with those of other calls in progress. If it fails as a whole with {@code OUTCOME_UNKNOWN}, any of them may happen.
+     */
+    public CompletableFuture<List<Outcome>> load(List<Write> writes) {
+        if (writes.size() > options.maxWrites()) {
+            return batch(writes);
+        }
+        BulkLoad load = new BulkLoad(specs(writes));
+        return this.<BulkLoad>call((scope, done) -> load.insert(scope, () -> done.accept(load)))
+                .thenCompose(inserted -> inserted.writeRest(loops));
     }
 
     public CompletableFuture<Optional<Item>> get(String layer, String id) {
@@ -338,6 +353,11 @@ public final class AsyncClient implements AutoCloseable {
 
     public CompletableFuture<Boolean> isLaidOut() {
         return layOut(LayoutRequest.getDefaultInstance());
+    }
+
+    /** After a bulk import: has the servers load it into memory, and gives how many replicas they have left to do. Repeat it until none. */
+    public CompletableFuture<Integer> endImport() {
+        return call((scope, done) -> new ImportEnd(done::accept).start(scope));
     }
 
     /** Sends any control request, through any server. */

@@ -9,6 +9,7 @@ import dev.meander.client.internal.write.WriteSpec.Extras;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.NameSlices;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Patch;
 import java.time.Duration;
@@ -180,6 +181,11 @@ public final class Write {
 
     public String id() {
         return spec.name.id();
+    }
+
+    /** Which of so many {@linkplain AsyncClient#export(java.util.Collection, int, int) slices} its item is in. */
+    public int slice(int slices) {
+        return NameSlices.of(spec.name, slices);
     }
 
     @Override

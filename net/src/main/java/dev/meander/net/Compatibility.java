@@ -73,6 +73,7 @@ final class Compatibility {
     private static boolean mustBeUnderstood(Protocol protocol, Message request) {
         return protocol == Protocol.CLIENT
                 || request.hasWrite()
+                || request.hasInsert()
                 || request.hasLocate()
                 || request.hasQuery()
                 || request.hasFetch()

@@ -29,6 +29,7 @@ import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.write.InsertService;
 import dev.meander.server.home.write.LocateService;
 import dev.meander.server.home.write.WriteService;
 import dev.meander.server.query.Queries;
@@ -43,6 +44,7 @@ import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
+import dev.meander.wire.EndImport;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
 import java.util.Collection;
@@ -90,6 +92,7 @@ public final class Node {
     private final HistoryService feeds;
     private final StepService steps;
     private final WriteService writes;
+    private final InsertService inserts;
     private final LocateService locator;
     private final DropService drops;
     private final Relay relay;
@@ -139,6 +142,7 @@ public final class Node {
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
+        this.inserts = new InsertService(shared, replicas, writes);
         this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.clusterTime());
         this.drops = new DropService(shared, replicas, writes::logDone);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
@@ -291,6 +295,10 @@ public final class Node {
             case HISTORY -> feeds.handle(message.getHistory(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
+            case INSERT -> inserts.handle(message.getInsert(), reply);
+            case END_IMPORT ->
+                reply.accept(Message.newBuilder()
+                        .setEndImport(EndImport.newBuilder().setReplicasLeft(replicas.endImport())));
             case STEP -> steps.handle(message.getStep(), reply);
             case UPTIME ->
                 reply.accept(Message.newBuilder()

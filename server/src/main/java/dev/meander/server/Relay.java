@@ -109,6 +109,7 @@ final class Relay {
         Message.Builder own = Message.newBuilder();
         return switch (request.getBodyCase()) {
             case WRITE -> own.setWrite(request.getWrite());
+            case INSERT -> own.setInsert(request.getInsert());
             case LOCATE -> own.setLocate(request.getLocate());
             case DROP -> own.setDrop(request.getDrop());
             case BEGIN_RESTORE -> own.setBeginRestore(request.getBeginRestore());

@@ -100,7 +100,7 @@ final class RequestChecks {
 
     private static Link.Access accessFor(Message message) {
         return switch (message.getBodyCase()) {
-            case WRITE, DROP, BEGIN_RESTORE -> Link.Access.WRITE;
+            case WRITE, INSERT, END_IMPORT, DROP, BEGIN_RESTORE -> Link.Access.WRITE;
             case RECOVERY -> Link.Access.ADMIN;
             case STEP, UPTIME, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
             default -> Link.Access.READ;

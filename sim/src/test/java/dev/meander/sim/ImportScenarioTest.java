@@ -189,7 +189,7 @@ class ImportScenarioTest {
         List<Edit> edits = IntStream.range(batch * BATCH, (batch + 1) * BATCH)
                 .mapToObj(number -> Edit.put(Stage.bike(number), stage.town.place()))
                 .toList();
-        stage.client.write(edits, outcomes -> {});
+        stage.client.load(edits, outcomes -> {});
     }
 
     private static long count(Stage stage, String event) {

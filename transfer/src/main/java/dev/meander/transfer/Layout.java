@@ -8,12 +8,16 @@ import dev.meander.client.Write;
 import java.time.Duration;
 import java.util.List;
 
-/** Has the cluster split and place its ranges while they are still empty, and so cheap to move. */
+/**
+ * Before an import, has the cluster split and place its ranges while they are still empty, and so cheap to move. Such
+ * ranges are filled on the disk, and must be loaded afterwards.
+ */
 public final class Layout {
     /** Waiting must stay a small part of the import that it is meant to shorten. */
     private static final Duration PATIENCE_PER_ITEM = Duration.ofNanos(500);
 
     private static final Duration MAX_PATIENCE = Duration.ofMinutes(10);
+    private static final Duration LOADING_PATIENCE = Duration.ofMinutes(1);
     private static final Duration POLL = Duration.ofMillis(100);
 
     private Layout() {}
@@ -27,6 +31,24 @@ public final class Layout {
         while (!done && System.nanoTime() - startNanos < patienceNanos) {
             Uninterruptibles.sleepUninterruptibly(POLL);
             done = isDone(client);
+        }
+    }
+
+    /**
+     * After the last row: returns once the ranges serve from memory, as far as they fit. The rows are saved, so a server
+     * that is away or does not get on is no reason to fail.
+     */
+    public static void finish(MeanderClient client) {
+        long progressNanos = System.nanoTime();
+        int fewest = Integer.MAX_VALUE;
+        while (System.nanoTime() - progressNanos < LOADING_PATIENCE.toNanos()) {
+            int left = client.async().endImport().exceptionally(_ -> 0).join();
+            if (left == 0) {
+                return;
+            }
+            progressNanos = left < fewest ? System.nanoTime() : progressNanos;
+            fewest = Math.min(fewest, left);
+            Uninterruptibles.sleepUninterruptibly(POLL);
         }
     }
 

@@ -1,57 +1,54 @@
 package dev.meander.transfer;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Saves rows as fast as the cluster takes them, such that the last row of an id wins.
- *
- * <p>An id always goes through the same client, which applies its writes in order, so only a retry could overtake. After a failure, therefore, the
- * loader waits for everything in flight, forgets the failed rows that a later one has replaced, and saves the others
- * before it goes on. That pause is also its back-off.
+ * Saves rows as fast as the cluster takes them, in bounded memory, such that the last row of an id wins. Names are divided
+ * among {@link Lane}s as they are among homes, so a batch goes to few homes. A lane saves one batch at a time.
  */
 public final class Loader implements Consumer<Row> {
-    /** A batch is spread over all homes, and each must get enough rows to be worth its packets. */
-    private static final int ROWS_PER_SERVER = 100;
+    private static final int LANES = 32;
 
-    private static final int MIN_BATCH_ROWS = 4000;
-    private static final int MAX_BATCH_ROWS = 48_000;
+    /** Each home of a lane must get enough rows to be worth an entry, and so must each ground range of that. */
+    private static final int BATCH_ROWS_PER_SERVER = 100;
+
+    private static final int MIN_BATCH_ROWS = 2000;
+    private static final int MAX_BATCH_ROWS = 16_000;
     private static final int BATCH_BYTES_PER_ROW = 512;
-    /** Rows beyond those that keep a server busy only wait there, to be copied by each collection and checkpoint. */
-    private static final int WINDOW_ROWS_PER_SERVER = 10_000;
 
-    private static final int MIN_WINDOW_ROWS = 40_000;
-    private static final int MAX_WINDOW_ROWS = 192_000;
+    /** Each lane holds two batches, and all together take a quarter of the heap at most. */
+    private static final long HEAP_PER_BATCH_ROW = 4L * 2 * LANES * 2 * BATCH_BYTES_PER_ROW;
 
-    /**
-     * Batches this much slower than the quickest only queue up, ahead of other clients' writes and towards the timeout.
-     * Even the quickest waits for the last of all servers, which takes seconds where there are hundreds.
-     */
+    /** Batches this much slower than the quickest only queue up, towards the timeout. */
     private static final long SLOW_NANOS = 1_000_000_000;
 
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     /** A large cluster has more to go wrong, takes longer to come back, and its imports are dearer to begin again. */
     private static final Duration PATIENCE_PER_SERVER = Duration.ofSeconds(2);
 
-    /** {@link dev.meander.client.AsyncClient#batch}. */
+    /** One client. Any thread may call it. */
     public interface Sender {
-        CompletableFuture<List<Outcome>> batch(List<Write> writes);
+        /** {@link AsyncClient#load} if the items are likely to be new, and otherwise {@link AsyncClient#batch}. */
+        CompletableFuture<List<Outcome>> send(List<Write> writes, boolean likelyNew);
+
+        static Sender of(AsyncClient client) {
+            return (writes, likelyNew) -> likelyNew ? client.load(writes) : client.batch(writes);
+        }
     }
 
     /** Words the failure of a load whose rows are saved up to, but not with, this line. */
@@ -59,64 +56,53 @@ public final class Loader implements Consumer<Row> {
         String at(long line, String why);
     }
 
+    /** The rows are all in one of so many {@linkplain Write#slice slices}, and so many loaders run side by side. */
+    public record Portion(int slices, int loaders) {
+        static final Portion ALL = new Portion(1, 1);
+    }
+
     private static final Stopped IMPORT = (line, why) -> "stopped at line " + line + ": " + why
             + ". The rows before it are saved, and it is safe to import the file again";
 
-    private record Batch(List<Queued> rows, long sentNanos, CompletableFuture<List<Outcome>> outcomes) {}
-
-    private record Name(String layer, String id) {}
-
-    /** The rows of one id that count as saved once the last of them is. */
-    private record Unsaved(long firstLine, Queued last, int rows) {
-        @SuppressWarnings("ReferenceEquality") // the same row, sent again
-        static Unsaved with(@Nullable Unsaved earlier, Queued row) {
-            return earlier == null
-                    ? new Unsaved(row.line(), row, 1)
-                    : new Unsaved(earlier.firstLine, row, earlier.rows + (earlier.last == row ? 0 : 1));
-        }
-    }
-
-    private final List<Sender> senders;
-    private final Duration patience;
+    private final List<Lane> lanes;
+    private final int slices;
     private final Stopped stopped;
     private final int batchRows;
-    private final int maxWindow;
-    private final Queue<Batch> inFlight = new ArrayDeque<>();
-    /** By sender. */
-    private final List<List<Queued>> filling = new ArrayList<>();
-
-    private final Sorter sorter = new Sorter(this::fill);
-    private int fillingRows;
-    private int fillingBytes;
+    private final BlockingQueue<Lane> returned = new LinkedBlockingQueue<>();
+    private final List<Lane> away = new ArrayList<>();
     private int window = 2;
     private long quickestNanos = Long.MAX_VALUE;
-    private volatile long saved;
-    private long retried;
 
     /**
      * @param senders share the rows
      * @param servers in the cluster
      */
     public Loader(List<Sender> senders, int servers) {
-        this(senders, servers, IMPORT);
+        this(senders, servers, Portion.ALL, IMPORT);
     }
 
-    public Loader(List<Sender> senders, int servers, Stopped stopped) {
-        this(senders, servers, patienceFor(servers), stopped);
+    public Loader(List<Sender> senders, int servers, Portion portion, Stopped stopped) {
+        this(senders, servers, portion, patienceFor(servers), stopped);
     }
 
     Loader(List<Sender> senders, int servers, Duration patience) {
-        this(senders, servers, patience, IMPORT);
+        this(senders, servers, Portion.ALL, patience, IMPORT);
     }
 
-    private Loader(List<Sender> senders, int servers, Duration patience, Stopped stopped) {
+    private Loader(List<Sender> senders, int servers, Portion portion, Duration patience, Stopped stopped) {
+        int count = Math.ceilDiv(LANES, portion.loaders);
         this.stopped = stopped;
-        this.senders = List.copyOf(senders);
-        senders.forEach(sender -> filling.add(new ArrayList<>()));
-        this.patience = patience;
-        this.batchRows = Math.clamp((long) ROWS_PER_SERVER * servers, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
-        this.maxWindow =
-                Math.clamp((long) WINDOW_ROWS_PER_SERVER * servers, MIN_WINDOW_ROWS, MAX_WINDOW_ROWS) / batchRows;
+        this.slices = portion.slices * count;
+        this.batchRows = Math.clamp(
+                Math.min(
+                        (long) BATCH_ROWS_PER_SERVER * servers,
+                        Runtime.getRuntime().maxMemory() / HEAP_PER_BATCH_ROW),
+                MIN_BATCH_ROWS,
+                MAX_BATCH_ROWS);
+        // Their first batches differ in size, or all would always be full at the same moment.
+        this.lanes = IntStream.range(0, count)
+                .mapToObj(i -> new Lane(senders.get(i % senders.size()), patience, batchRows * (i + 1) / count))
+                .toList();
     }
 
     /** How long to go on retrying while nothing is saved. */
@@ -124,142 +110,72 @@ public final class Loader implements Consumer<Row> {
         return PATIENCE.plus(PATIENCE_PER_SERVER.multipliedBy(servers));
     }
 
+    /** A put that is repeated does no harm, so one in doubt is retried too. */
+    static boolean isPassing(ErrorCode code) {
+        return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+    }
+
     /** Blocks while the window is full. Throws {@link MeanderException} once it has given up on a row. */
     @Override
     public void accept(Row row) {
-        sorter.add(row);
+        Lane lane = lanes.get(row.write().slice(slices) % lanes.size());
+        lane.add(row);
+        if (lane.isFull((long) BATCH_BYTES_PER_ROW * batchRows)) {
+            send(lane);
+        }
     }
 
     /** Returns once every row is saved. */
     public void finish() {
-        sorter.flush();
-        sendFilling();
-        settle(0);
+        lanes.stream().filter(Lane::hasRows).forEach(this::send);
+        while (!away.isEmpty()) {
+            awaitBatch();
+        }
     }
 
     /** Rows that are saved, or replaced by a later one. Any thread may ask. */
     public long saved() {
-        return saved;
+        return lanes.stream().mapToLong(Lane::saved).sum();
     }
 
     public long retried() {
-        return retried;
+        return lanes.stream().mapToLong(Lane::retried).sum();
     }
 
-    private void fill(Queued row) {
-        share(row);
-        int rows = batchRows * senders.size();
-        if (fillingRows == rows || fillingBytes >= BATCH_BYTES_PER_ROW * rows) {
-            sendFilling();
-            settle(window);
+    private void send(Lane lane) {
+        while (away.size() >= window || away.contains(lane) || !returned.isEmpty()) {
+            awaitBatch();
         }
+        away.add(lane);
+        lane.send(batchRows, () -> returned.add(lane));
     }
 
-    private void share(Queued row) {
-        filling.get(Math.floorMod(row.nameHash(), senders.size())).add(row);
-        fillingRows++;
-        fillingBytes += row.bytes();
-    }
-
-    private void sendFilling() {
-        for (int i = 0; i < senders.size(); i++) {
-            if (!filling.get(i).isEmpty()) {
-                inFlight.add(send(filling.set(i, new ArrayList<>()), senders.get(i)));
-            }
+    private void awaitBatch() {
+        Lane lane = takeReturned();
+        Throwable failure = lane.failure();
+        if (failure != null) {
+            giveUp(failure);
         }
-        fillingRows = 0;
-        fillingBytes = 0;
+        quickestNanos = Math.min(quickestNanos, lane.tookNanos());
+        boolean slow = lane.tookNanos() - quickestNanos > SLOW_NANOS || lane.hasRetried();
+        window = Math.clamp(window + (slow ? -1 : 1), 1, lanes.size());
     }
 
-    private static Batch send(List<Queued> rows, Sender sender) {
-        CompletableFuture<List<Outcome>> outcomes = sender.batch(
-                        rows.stream().map(Queued::write).toList())
-                .exceptionallyCompose(failure ->
-                        (failure.getCause() == null ? failure : failure.getCause()) instanceof MeanderException refusal
-                                ? CompletableFuture.completedFuture(
-                                        Collections.nCopies(rows.size(), new Outcome(0, false, refusal)))
-                                : CompletableFuture.failedFuture(failure));
-        return new Batch(rows, System.nanoTime(), outcomes);
+    private Lane takeReturned() {
+        Lane lane = Uninterruptibles.takeUninterruptibly(returned);
+        away.remove(lane);
+        return lane;
     }
 
-    private void settle(int mayRemain) {
-        while (inFlight.size() > mayRemain
-                || (!inFlight.isEmpty() && inFlight.element().outcomes.isDone())) {
-            Batch batch = inFlight.element();
-            if (!batch.outcomes.join().stream().allMatch(Outcome::saved)) {
-                recover();
-                return;
-            }
-            inFlight.remove();
-            count(batch.rows.size());
-            long tookNanos = System.nanoTime() - batch.sentNanos;
-            quickestNanos = Math.min(quickestNanos, tookNanos);
-            boolean slow = tookNanos - quickestNanos > SLOW_NANOS;
-            window = Math.clamp(window + (slow ? -1 : 1), 1, maxWindow);
+    private void giveUp(Throwable failure) {
+        while (!away.isEmpty()) {
+            takeReturned();
         }
-    }
-
-    private void recover() {
-        window = Math.max(1, window / 2);
-        long progressNanos = System.nanoTime();
-        Map<Name, Unsaved> unsaved = new HashMap<>();
-        for (long pauseMillis = 10; ; pauseMillis = Math.min(1000, pauseMillis * 2)) {
-            long before = saved;
-            Map<Name, Queued> failed = new LinkedHashMap<>();
-            MeanderException error = drain(failed, unsaved);
-            if (error == null || failed.isEmpty()) {
-                return;
-            }
-            if (saved > before) {
-                progressNanos = System.nanoTime();
-            }
-            if (!isPassing(error.code()) || System.nanoTime() - progressNanos > patience.toNanos()) {
-                long line = LongStream.concat(
-                                unsaved.values().stream().mapToLong(Unsaved::firstLine),
-                                sorter.held().mapToLong(Queued::line))
-                        .min()
-                        .orElseThrow();
-                throw new MeanderException(error.code(), stopped.at(line, String.valueOf(error.getMessage())));
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMillis));
-            retried += failed.size();
-            failed.values().forEach(this::share);
-            sendFilling();
+        if (failure instanceof MeanderException error) {
+            long line = lanes.stream().mapToLong(Lane::firstUnsavedLine).min().orElseThrow();
+            throw new MeanderException(error.code(), stopped.at(line, String.valueOf(error.getMessage())));
         }
-    }
-
-    /** Waits for every batch, keeps the failed rows that are the last of their id, and gives the worst error. */
-    private @Nullable MeanderException drain(Map<Name, Queued> failed, Map<Name, Unsaved> unsaved) {
-        MeanderException worst = null;
-        long rows = 0;
-        for (Batch batch = inFlight.poll(); batch != null; batch = inFlight.poll()) {
-            List<Outcome> outcomes = batch.outcomes.join();
-            for (int i = 0; i < outcomes.size(); i++) {
-                Queued row = batch.rows.get(i);
-                Name name = new Name(row.write().layer(), row.write().id());
-                failed.remove(name);
-                MeanderException error = outcomes.get(i).error();
-                Unsaved all = Unsaved.with(unsaved.remove(name), row);
-                if (error == null) {
-                    rows += all.rows;
-                } else {
-                    unsaved.put(name, all);
-                    failed.put(name, row);
-                    worst = worst == null || isPassing(worst.code()) ? error : worst;
-                }
-            }
-        }
-        count(rows);
-        return worst;
-    }
-
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
-    private void count(long rows) {
-        saved += rows;
-    }
-
-    /** A put that is repeated does no harm, so one in doubt is retried too. */
-    static boolean isPassing(ErrorCode code) {
-        return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+        Throwables.throwIfUnchecked(failure);
+        throw new IllegalStateException(failure);
     }
 }

@@ -356,12 +356,13 @@ final class Rows {
     }
 
     private String requireDecoded(String text) {
-        for (int i = 0; i < text.length(); i++) {
-            char unit = text.charAt(i);
+        char[] units = text.toCharArray();
+        for (int i = 0; i < units.length; i++) {
+            char unit = units[i];
             if (!Character.isSurrogate(unit)) {
                 continue;
             }
-            if (i + 1 == text.length() || !Character.isSurrogatePair(unit, text.charAt(++i))) {
+            if (i + 1 == units.length || !Character.isSurrogatePair(unit, units[++i])) {
                 throw new IllegalArgumentException(
                         Columns.quote(text) + " is not valid " + options.encoding() + "; " + NAME_THE_ENCODING);
             }

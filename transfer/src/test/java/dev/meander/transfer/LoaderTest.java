@@ -8,15 +8,15 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,8 +29,8 @@ class LoaderTest {
     @ValueSource(ints = {1, 2})
     void theLastRowOfAnIdWinsWhateverIsRefused(int senders) {
         Random random = new Random(1);
-        Map<String, Write> stored = new HashMap<>();
-        Loader.Sender sender = writes -> {
+        Map<String, Write> stored = new ConcurrentHashMap<>();
+        Loader.Sender sender = (writes, _) -> {
             if (random.nextInt(10) == 0) {
                 return CompletableFuture.failedFuture(new MeanderException(ErrorCode.OVERLOADED, "busy"));
             }
@@ -63,12 +63,11 @@ class LoaderTest {
     @ParameterizedTest
     @EnumSource(names = {"UNAVAILABLE", "UNAUTHORIZED"})
     void givingUpNamesTheFirstRowNotSaved(ErrorCode code) {
-        Loader.Sender sender = writes -> CompletableFuture.completedFuture(writes.stream()
+        Loader.Sender sender = (writes, _) -> CompletableFuture.completedFuture(writes.stream()
                 .map(write -> write.id().equals("a") ? new Outcome(1, false, null) : failure(code))
                 .toList());
         Loader loader = new Loader(List.of(sender, sender), 3, Duration.ofMillis(50));
         loader.accept(row(2, "a"));
-        // The later of these goes to the first sender.
         loader.accept(row(3, "c"));
         loader.accept(row(4, "b"));
         assertThatThrownBy(loader::finish)
@@ -80,7 +79,7 @@ class LoaderTest {
 
     @Test
     void aRowThatOnlyAnUnsavedRowReplacesIsNotSaved() {
-        Loader.Sender sender = writes ->
+        Loader.Sender sender = (writes, _) ->
                 CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failure(ErrorCode.UNAVAILABLE)));
         Loader loader = new Loader(List.of(sender), 3, Duration.ofMillis(50));
         IntStream.range(2, 10).forEach(line -> loader.accept(row(line, "id" + line % 2)));
@@ -89,27 +88,28 @@ class LoaderTest {
     }
 
     @Test
-    void rowsHeldBackForSortingCountAsNotSaved() {
-        Loader.Sender sender = writes ->
+    void rowsOfBatchesThatAreNotFullCountAsNotSaved() {
+        Loader.Sender sender = (writes, _) ->
                 CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failure(ErrorCode.UNAUTHORIZED)));
         Loader loader = new Loader(List.of(sender), 3);
-        loader.accept(row(1, "last on the curve", -90));
-        assertThatThrownBy(() -> IntStream.range(2, 2 * Sorter.CHUNK_ROWS)
-                        .forEach(line -> loader.accept(row(line, "id" + line))))
+        loader.accept(row(1, "first"));
+        assertThatThrownBy(() -> IntStream.range(2, 200_000).forEach(line -> loader.accept(row(line, "id" + line))))
                 .hasMessageContaining("line 1:");
     }
 
     @Test
-    void neighboursAreSentTogether() {
-        List<String> sent = new ArrayList<>();
-        Loader.Sender sender = writes -> {
-            writes.forEach(write -> sent.add(write.id()));
-            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), new Outcome(1, false, null)));
+    void onlyAFirstAttemptIsSentAsNewItems() {
+        List<Boolean> asNew = new CopyOnWriteArrayList<>();
+        Loader.Sender sender = (_, likelyNew) -> {
+            asNew.add(likelyNew);
+            return CompletableFuture.completedFuture(
+                    List.of(asNew.size() == 1 ? failure(ErrorCode.OUTCOME_UNKNOWN) : new Outcome(1, false, null)));
         };
         Loader loader = new Loader(List.of(sender), 3);
-        IntStream.range(0, 4).forEach(line -> loader.accept(row(line, "id" + line, line % 2 * 80)));
+        loader.accept(row(1, "a"));
         loader.finish();
-        assertThat(sent).containsExactly("id0", "id2", "id1", "id3");
+
+        assertThat(asNew).containsExactly(true, false);
     }
 
     @Test
@@ -120,14 +120,13 @@ class LoaderTest {
 
     @Test
     void aLargerClusterGetsLargerBatches() {
-        assertThat(batchSizes(3, 10_000)).containsExactly(4000, 4000, 2000);
-        assertThat(batchSizes(400, 50_000)).containsExactly(40_000, 10_000);
-        assertThat(batchSizes(1000, 50_000)).containsExactly(48_000, 2000);
+        assertThat(Collections.max(batchSizes(3, 200_000))).isEqualTo(2000);
+        assertThat(Collections.max(batchSizes(21, 200_000))).isEqualTo(2100);
     }
 
     private static List<Integer> batchSizes(int servers, int rows) {
-        List<Integer> sizes = new ArrayList<>();
-        Loader.Sender sender = writes -> {
+        List<Integer> sizes = new CopyOnWriteArrayList<>();
+        Loader.Sender sender = (writes, _) -> {
             sizes.add(writes.size());
             return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), new Outcome(1, false, null)));
         };
@@ -141,10 +140,10 @@ class LoaderTest {
 
     @Test
     void anIdKeepsToOneSender() {
-        List<Set<String>> seen = List.of(new HashSet<>(), new HashSet<>());
+        List<Set<String>> seen = List.of(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
         Loader loader = new Loader(
                 seen.stream()
-                        .<Loader.Sender>map(ids -> writes -> {
+                        .<Loader.Sender>map(ids -> (writes, _) -> {
                             writes.forEach(write -> ids.add(write.id()));
                             return CompletableFuture.completedFuture(
                                     Collections.nCopies(writes.size(), new Outcome(1, false, null)));

@@ -62,6 +62,7 @@ public final class Stock {
                     SHARD_PATIENCE,
                     () -> marker(name).isPresent());
         }
+        Layout.finish(clients.getFirst());
     }
 
     public boolean isAsGenerated() {
@@ -157,7 +158,7 @@ public final class Stock {
     }
 
     private Loader loader(MeanderClient client) {
-        return new Loader(List.of(client.async()::batch), servers());
+        return new Loader(List.of(Loader.Sender.of(client.async())), servers());
     }
 
     private int servers() {

@@ -9,6 +9,7 @@ import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
@@ -252,10 +253,12 @@ public final class GroundState implements RangeState {
         // Only the stragglers of an import need their pages. If their whole entry did, so would the next one, and all
         // after.
         List<Change> reading = !blind
-                ? steps
-                : steps.stream()
-                        .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))
-                        .toList();
+                ? PackedItems.unpack(steps)
+                : pageReads.isIdle() && !needsRows(command)
+                        ? List.of()
+                        : PackedItems.unpack(steps).stream()
+                                .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))
+                                .toList();
         if ((blind && reading.isEmpty()) || command.hasRestore()) {
             return true;
         }
@@ -380,11 +383,12 @@ public final class GroundState implements RangeState {
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
         keeping = command.getSteps().getKeepDeparted();
-        List<Change> steps = command.getSteps().getStepsList();
+        List<Change> steps = PackedItems.unpack(command.getSteps().getStepsList());
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
 
+        PackedSteps.sumUp(command.getSteps().getStepsList(), reply);
         return reply.setFloor(floor);
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
@@ -48,7 +49,7 @@ final class EvidencePage implements Disk.RowReader {
         afterName = scan.getAfterName().toByteArray();
         end = Key.min(range.end(), Wire.key(scan.getEnd()));
         homes = Wire.span(scan.getHomes());
-        pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
+        pending = Maps.uniqueIndex(PackedItems.unpack(meta.getPendingList()), Change::getVersion);
         cuts = new LayerCuts(meta);
         filter = new EvidenceFilter(scan);
         wantedEnd = meta.getNotesAtStart() && filter.wantsOnlyNotes(range)

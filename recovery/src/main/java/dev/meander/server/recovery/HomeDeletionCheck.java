@@ -5,6 +5,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.storage.Disk;
@@ -71,6 +72,7 @@ final class HomeDeletionCheck implements Disk.RowReader {
             command.getHome().getWritesList().stream()
                     .filter(write -> !write.getDelete())
                     .forEach(write -> written.add(ItemName.of(write.getName())));
+            written.addAll(PackedItems.names(command.getHome().getInsert().getItems()));
             command.getHome().getMend().getRowsList().forEach(row -> written.add(ItemName.of(row.getName())));
         }
         return written;
@@ -78,7 +80,7 @@ final class HomeDeletionCheck implements Disk.RowReader {
 
     private RecoveryReply.Builder answer(RangeMeta meta, Set<ItemName> written) {
         LayerCuts cuts = new LayerCuts(meta);
-        Map<Long, Change> pending = Maps.uniqueIndex(meta.getPendingList(), Change::getVersion);
+        Map<Long, Change> pending = Maps.uniqueIndex(PackedItems.unpack(meta.getPendingList()), Change::getVersion);
         RecoveryReply.Builder reply = RecoveryReply.newBuilder();
         for (Place item : items) {
             ItemName name = ItemName.of(item.getName());

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -234,7 +235,7 @@ final class LeaderRequests {
         private long highestLeftOut(HomeMend.Builder mend) {
             Set<ByteString> names =
                     mend.getRowsList().stream().map(Place::getName).collect(toSet());
-            return replica.state().meta().getPendingList().stream()
+            return pending().stream()
                     .filter(change -> names.contains(change.getName()))
                     .mapToLong(Change::getVersion)
                     .max()
@@ -252,9 +253,13 @@ final class LeaderRequests {
             }
         }
 
+        private List<Change> pending() {
+            return PackedItems.unpack(replica.state().meta().getPendingList());
+        }
+
         private void addPending(long afterVersion) {
             int room = pageBytes();
-            for (Change change : replica.state().meta().getPendingList()) {
+            for (Change change : pending()) {
                 if (room > 0 && change.getVersion() > afterVersion) {
                     answer.addFound(change);
                     room -= change.getSerializedSize();

@@ -12,6 +12,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
@@ -99,7 +100,8 @@ final class Rebuild {
         this.named = tail.names();
         this.drops = tail.commands().stream().anyMatch(Command::hasDrop);
         this.dropsInHome = drops && Span.HOMES.overlaps(Wire.span(copy.getRange()));
-        records.forEach(record -> record.getMeta().getPendingList().forEach(change -> named.add(change.getName())));
+        records.forEach(record ->
+                PackedItems.unpack(record.getMeta().getPendingList()).forEach(change -> named.add(change.getName())));
     }
 
     /** Before anything else. */

@@ -1,6 +1,7 @@
 package dev.meander.server.recovery;
 
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.PackedItems;
 import dev.meander.server.range.state.Commands;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -51,6 +52,11 @@ final class Tail {
                 range = command.getMerge();
                 absorbed.add(right);
                 commands.add(command);
+            } else if (command.hasSteps()) {
+                List<Change> steps = PackedItems.unpack(command.getSteps().getStepsList());
+                commands.add(command.toBuilder()
+                        .setSteps(command.getSteps().toBuilder().clearSteps().addAllSteps(steps))
+                        .build());
             } else if (command.getActionCase() != Command.ActionCase.ACTION_NOT_SET) {
                 commands.add(command);
             }
@@ -77,6 +83,7 @@ final class Tail {
         for (Command command : commands) {
             command.getSteps().getStepsList().forEach(step -> names.add(step.getName()));
             command.getHome().getWritesList().forEach(write -> names.add(write.getName()));
+            PackedItems.names(command.getHome().getInsert().getItems()).forEach(name -> names.add(name.toWire()));
             command.getHome().getMend().getRowsList().forEach(row -> names.add(row.getName()));
         }
         return names;

@@ -51,6 +51,7 @@ public final class Counters {
         RANGES_LOADED,
         RANGES_EVICTED,
         RANGES_FILLED_ON_DISK,
+        ITEMS_INSERTED_IN_BULK,
         STALE_DISKS_SEEN,
         GIVEN_UP_REFUSED,
         LOG_BATCHES,

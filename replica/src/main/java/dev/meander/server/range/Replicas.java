@@ -196,6 +196,11 @@ public final class Replicas {
         residency.setImporting(importing);
     }
 
+    /** See {@link Residency#endImport}. */
+    public int endImport() {
+        return residency.endImport();
+    }
+
     /** Whether the disk has long stopped working, and not for lack of space. */
     public boolean diskHangs() {
         return syncMonitor.hangs() && persistence.hasRoom();

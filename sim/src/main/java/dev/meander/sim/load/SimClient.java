@@ -104,6 +104,22 @@ public final class SimClient {
     }
 
     public void write(List<Edit> edits, Consumer<List<Outcome>> done) {
+        write(
+                edits,
+                writes ->
+                        writes.size() == 1 ? client.write(writes.getFirst()).thenApply(List::of) : client.batch(writes),
+                done);
+    }
+
+    /** As an import does it. */
+    public void load(List<Edit> edits, Consumer<List<Outcome>> done) {
+        write(edits, client::load, done);
+    }
+
+    private void write(
+            List<Edit> edits,
+            Function<List<Write>, CompletableFuture<List<Outcome>>> call,
+            Consumer<List<Outcome>> done) {
         begin(() -> {
             long began = world.now();
             List<Change> changes = edits.stream()
@@ -112,9 +128,7 @@ public final class SimClient {
                     .toList();
             changes.forEach(change -> world.trace(() -> computer + " begins " + change.name + " " + change));
             List<Write> writes = changes.stream().map(SimClient::toWrite).toList();
-            CompletableFuture<List<Outcome>> call =
-                    writes.size() == 1 ? client.write(writes.getFirst()).thenApply(List::of) : client.batch(writes);
-            await(call, (results, error) -> {
+            await(call.apply(writes), (results, error) -> {
                 List<Outcome> outcomes = results != null
                         ? results
                         : writes.stream()

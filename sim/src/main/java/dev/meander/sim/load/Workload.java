@@ -78,7 +78,7 @@ public final class Workload {
     public void start() {
         List<Edit> all = residents.stream().map(this::move).toList();
         for (List<Edit> batch : Lists.partition(all, (int) world.between(1, 50))) {
-            world.pick(clients).write(batch, outcomes -> {});
+            world.pick(clients).load(batch, outcomes -> {});
         }
         for (SimClient client : clients) {
             for (long i = world.between(1, 3); i > 0; i--) {
@@ -104,7 +104,7 @@ public final class Workload {
         List<Edit> puts = names.stream()
                 .map(name -> move(new Resident(name, world.pick(towns))))
                 .toList();
-        world.pick(clients).write(puts, outcomes -> dropFair(names));
+        world.pick(clients).load(puts, outcomes -> dropFair(names));
     }
 
     private void dropFair(List<Name> names) {

@@ -65,7 +65,7 @@ public final class Restore {
             tally.expect(own.stream().mapToLong(backup::items).sum());
             AtomicInteger left = new AtomicInteger(backup.parts() - done.cardinality());
             Workers.each(threads, own, connect, (sender, part) -> {
-                load(sender, servers, number, part);
+                load(sender, servers, new Loader.Portion(backup.parts(), Math.min(threads, own.size())), number, part);
                 left.accumulateAndGet(
                         backup.parts()
                                 - retry.call(() -> ledger.mark(number, part)).cardinality(),
@@ -73,6 +73,7 @@ public final class Restore {
             });
             if (left.get() == 0) {
                 retry.run(() -> ledger.check(number, backup.lasting()));
+                Layout.finish(client);
                 retry.run(() -> ledger.close(number));
             }
             return left.get();
@@ -90,12 +91,14 @@ public final class Restore {
         }
     }
 
-    private void load(MeanderClient client, int servers, long number, int part) throws IOException {
-        Loader.Sender sender = writes -> client.async()
-                .batch(writes.stream().map(write -> write.restoring(number)).toList());
+    private void load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
+            throws IOException {
+        Loader.Sender sender = (writes, likelyNew) -> Loader.Sender.of(client.async())
+                .send(writes.stream().map(write -> write.restoring(number)).toList(), likelyNew);
         Loader loader = new Loader(
                 List.of(sender),
                 servers,
+                portion,
                 (_, why) -> why + ". If the restore is unfinished, run the same command again to resume");
         backup.read(part, loader);
         loader.finish();

@@ -29,6 +29,9 @@ public final class Locate extends Operation {
     private @Nullable Peer asked;
     private String lastRefusal = "";
 
+    /** The requests that have been sent, and are not known to have changed nothing. */
+    private int unrefused;
+
     public Locate(Scope scope, Key key, LocateRequest request, Consumer<LocateReply> onReply) {
         this(
                 scope,
@@ -37,7 +40,7 @@ public final class Locate extends Operation {
                 reply -> onReply.accept(reply.getLocateReply()));
     }
 
-    /** For any request that may be repeated. {@code onReply} hears of no failure. */
+    /** For any request that may be repeated. {@code onReply} hears of no failure but an insert's stale stamp. */
     public Locate(Scope scope, Key key, Message request, Consumer<Message> onReply) {
         super(scope);
         this.key = key;
@@ -57,6 +60,10 @@ public final class Locate extends Operation {
             return false;
         }
         return true;
+    }
+
+    public boolean mayHaveTakenEffect() {
+        return unrefused > 0;
     }
 
     @Override
@@ -80,8 +87,12 @@ public final class Locate extends Operation {
         asked = peer;
         if (route != null && peer != null) {
             Message.Builder message = request.toBuilder();
-            cluster.peers.call(
-                    peer, message, cluster.map.failover().electionNanos(), reply -> replied(peer, route, reply));
+            // An insert may wait out an election and a lease.
+            long timeout = request.hasInsert()
+                    ? cluster.map.failover().stallNanos()
+                    : cluster.map.failover().electionNanos();
+            unrefused++;
+            cluster.peers.call(peer, message, timeout, reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
         } else if (cluster.isHopeless(route)) {
             giveUp(route);
@@ -95,13 +106,15 @@ public final class Locate extends Operation {
         if (hasEnded()) {
             return;
         }
-        if (reply.hasLocateReply() || reply.hasDropReply()) {
+        Failure failure = reply.getFailure();
+        unrefused -= reply.hasFailure() && failure.getCode() != Failure.Code.IN_DOUBT ? 1 : 0;
+        if (!reply.hasFailure() || (request.hasInsert() && failure.getCode() == Failure.Code.STALE_STAMP)) {
+            failure.getHintsList().forEach(cluster.map::learn);
             end();
             cluster.outages.served(key);
             onReply.accept(reply);
             return;
         }
-        Failure failure = reply.getFailure();
         if (failure.getCode() == Failure.Code.OVERLOADED && scope.isPatient()) {
             lastRefusal = failure.getMessage();
             asked = null;

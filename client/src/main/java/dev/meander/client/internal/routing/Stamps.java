@@ -100,7 +100,7 @@ public final class Stamps {
 
     /** A write has ended, and may yet take effect. */
     public void doubted(ItemName name, long itsClient, long stamp) {
-        highestDoubt.accumulateAndGet(stamp, Math::max);
+        doubted(stamp);
         doubts.remove(name);
         doubts.put(name, new Doubt(itsClient, stamp, loop.nanos()));
         if (doubts.size() > MAX_DOUBTS) {
@@ -108,6 +108,11 @@ public final class Stamps {
             keptUntilNanos = Math.max(keptUntilNanos, oldest.next().nanos + IN_NETWORK_NANOS);
             oldest.remove();
         }
+    }
+
+    /** Likewise of a bulk insert. It changes no item that has been written since, so only a drop must outdate it. */
+    public void doubted(long stamp) {
+        highestDoubt.accumulateAndGet(stamp, Math::max);
     }
 
     /** Writes of unknown items have ended, and may yet take effect. */

@@ -92,6 +92,13 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
         return receipts.stream().mapToLong(Receipt::version).reduce(version, Math::max);
     }
 
+    /** Whether nothing in it matters to a home that has forgotten the versions up to this one. */
+    boolean isForgottenBy(long forgotten) {
+        return !exists()
+                && version <= forgotten
+                && (receipts.isEmpty() || liveReceipts(forgotten, null).isEmpty());
+    }
+
     public boolean exists() {
         return cell != NOWHERE;
     }

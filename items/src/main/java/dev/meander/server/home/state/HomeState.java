@@ -8,6 +8,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.state.HomeRow.Receipt;
@@ -24,15 +25,17 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.HomeTime;
+import dev.meander.wire.InsertReceipt;
+import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,7 @@ public final class HomeState implements RangeState {
     private @Nullable LayerCounts counts;
     private final PendingChanges pending = new PendingChanges();
 
+    private final InsertReceipts inserts;
     private final LayerCuts cuts;
     private final RestoreFence fence;
     private long items;
@@ -116,6 +120,7 @@ public final class HomeState implements RangeState {
         this.expiring = meta.getExpiring();
         this.time = meta.getTime();
         this.forgotten = meta.getForgotten();
+        this.inserts = new InsertReceipts(meta);
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
         meta.getPendingList().stream()
@@ -274,7 +279,7 @@ public final class HomeState implements RangeState {
     }
 
     private List<ItemName> namesToRead(HomeBatch batch) {
-        List<ItemName> names = new ArrayList<>();
+        List<ItemName> names = PackedItems.names(batch.getInsert().getItems());
         if (!batch.getFresh()) {
             batch.getWritesList().forEach(write -> names.add(ItemName.of(write.getName())));
         }
@@ -288,12 +293,13 @@ public final class HomeState implements RangeState {
         return names;
     }
 
-    /** Returns a decision for each of the batch's {@code again}, then for each of its writes. */
+    /** Returns a decision for each of the batch's {@code again}, then for each of its writes; or an {@link Insertion}. */
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
         if (command.hasForget()) {
             forgotten = Math.max(forgotten, command.getForget());
             cuts.forget(forgotten);
+            inserts.forget(forgotten);
             return null;
         }
         if (command.hasRestore()) {
@@ -308,6 +314,10 @@ public final class HomeState implements RangeState {
         time = batch.hasTime() ? batch.getTime() : time;
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
+        }
+        batch.getDonePackedList().forEach(pending::removePacked);
+        if (batch.hasInsert()) {
+            return insert(batch.getInsert(), batch.getClock(), changes);
         }
         if (batch.hasMend()) {
             mend(batch.getMend(), changes);
@@ -433,6 +443,45 @@ public final class HomeState implements RangeState {
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch.getNamesBases(), changes);
     }
 
+    private Insertion insert(InsertRequest request, long clock, Changes changes) {
+        InsertReceipt earlier = inserts.get(request.getId());
+        if (earlier != null) {
+            Set<ItemName> names = Set.copyOf(PackedItems.names(request.getItems()));
+            return pending.all().stream().anyMatch(each -> each.change.getFresh() && names.contains(each.name))
+                    ? Insertion.failed(
+                            Wire.failure(Failure.Code.IN_DOUBT, "the ground has yet to take some of the items"))
+                    : new Insertion(null, earlier, List.of());
+        }
+        if (request.getStamp() < forgotten) {
+            return Insertion.failed(STALE.result().getFailure());
+        }
+        Write common = Write.newBuilder()
+                .setStamp(request.getStamp())
+                .setRestore(request.getRestore())
+                .build();
+        Insertion insertion = Insertion.of(request, nextVersion(leastVersion(common, clock)), table(), (name, row) -> {
+            boolean taken = span.contains(name.homeKey())
+                    && hasNoTraceOf(name)
+                    && cuts.admitsInsert(name, request.getStamp())
+                    && fence.admit(name, common) == null;
+            if (taken) {
+                highestVersion = row.version();
+                store(name, HomeRow.ABSENT, row, changes);
+            }
+            return taken;
+        });
+        insertion.pending().forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
+        inserts.add(insertion.receipt());
+        return insertion;
+    }
+
+    /** Replicas sweep the rows of deleted items at different times, so one that may be swept counts as gone. */
+    private boolean hasNoTraceOf(ItemName name) {
+        checkState(rows.knows(name), "a row is not in memory");
+        HomeRow row = table().get(name);
+        return row.isForgottenBy(forgotten) && pending.of(name, row) == null;
+    }
+
     /** A version is above its write's stamp, unless that would take it ahead of the clock. */
     public static long leastVersion(Write write, long clock) {
         return isAhead(write, clock) ? clock : Math.max(clock, write.getStamp() + 1);
@@ -503,6 +552,7 @@ public final class HomeState implements RangeState {
         Change.Builder change = dropped ? deletion(old.change) : old.change.toBuilder();
         Pending renumbered = new Pending(name, change.setVersion(version).build());
         pending.add(renumbered);
+        inserts.renumber(again.getVersion(), version);
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
                 .map(r -> r.version() == again.getVersion()
@@ -560,6 +610,7 @@ public final class HomeState implements RangeState {
         boolean comparing = mend.getSetBack() && mend.getMark() == 0;
         rows.changedBefore(comparing ? highestVersion + 1 : nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
+        inserts.forget(forgotten);
     }
 
     private long nextVersion(long atLeast) {
@@ -620,7 +671,8 @@ public final class HomeState implements RangeState {
                 .setMark(highestVersion)
                 .setExpiring(expiring)
                 .setForgotten(forgotten)
-                .addAllPending(pending.all().stream().map(each -> each.change).toList())
+                .addAllPending(pending.toWire())
+                .addAllInserts(inserts.all())
                 .build();
     }
 

@@ -200,6 +200,11 @@ public final class LayerCuts {
                         .anyMatch(cut -> stamp < clearsReceiptsUpTo(cut));
     }
 
+    /** Whether no drop stands against a bulk insert of this stamp. */
+    boolean admitsInsert(ItemName name, long stamp) {
+        return closing(name) == null && !outdates(name, stamp);
+    }
+
     /** A late step may have brought back a cut from before the one that is kept. */
     private void keep(Cut cut) {
         String layer = cut.getDrop().getLayer();

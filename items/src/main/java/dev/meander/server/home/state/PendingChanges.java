@@ -1,6 +1,7 @@
 package dev.meander.server.home.state;
 
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.PackedItems;
 import dev.meander.server.home.state.HomeState.Pending;
 import dev.meander.wire.Change;
 import java.util.ArrayList;
@@ -9,11 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that one home has logged, and not yet as done. They are kept in order of version, since they end in nearly
  * that order: finding each of an import's thousands by its name took five cache misses.
+ *
+ * <p>The changes of a bulk insert stay {@linkplain PackedItems packed} as one, until any of them is wanted by itself.
+ * Both forms mean the same, so each replica unpacks them when it has to.
  */
 final class PendingChanges {
     private static final int LEAST_ROOM = 16;
@@ -34,7 +40,7 @@ final class PendingChanges {
     /** Its version must be the highest yet. */
     void add(Pending pending) {
         if (end == changes.length) {
-            pack();
+            compact();
         }
         versions[end] = pending.change.getVersion();
         changes[end++] = pending;
@@ -46,7 +52,20 @@ final class PendingChanges {
 
     @Nullable
     Pending remove(long version) {
-        int at = version == lowestVersion() ? first : Arrays.binarySearch(versions, first, end, version);
+        return removeAt(find(version));
+    }
+
+    /** Takes out all that a packed change stands for. */
+    void removePacked(Change done) {
+        int at = Arrays.binarySearch(versions, first, end, done.getVersion());
+        if (packedAt(at) == done.getItemCount()) {
+            removeAt(at);
+        } else {
+            LongStream.range(0, done.getItemCount()).forEach(i -> remove(done.getVersion() + i));
+        }
+    }
+
+    private @Nullable Pending removeAt(int at) {
         Pending removed = at < 0 ? null : changes[at];
         if (removed == null) {
             return null;
@@ -64,8 +83,40 @@ final class PendingChanges {
 
     @Nullable
     Pending get(long version) {
-        int at = version < lowestVersion() ? -1 : Arrays.binarySearch(versions, first, end, version);
+        int at = find(version);
         return at < 0 ? null : changes[at];
+    }
+
+    /** The place of the single change of this version, or less than 0. */
+    private int find(long version) {
+        if (version < lowestVersion()) {
+            return -1;
+        }
+        int at = version == lowestVersion() ? first : Arrays.binarySearch(versions, first, end, version);
+        int below = at < 0 ? -at - 2 : at;
+        if (version < versions[below] + packedAt(below)) {
+            unpack();
+            return find(version);
+        }
+        return at;
+    }
+
+    private int packedAt(int at) {
+        Pending pending = at < 0 ? null : changes[at];
+        return pending == null ? 0 : pending.change.getItemCount();
+    }
+
+    private void unpack() {
+        List<Pending> held = held();
+        IntStream.range(first, end).forEach(this::removeAt);
+        for (Pending pending : held) {
+            if (pending.change.getItemCount() == 0) {
+                add(pending);
+            } else {
+                PackedItems.unpack(List.of(pending.change))
+                        .forEach(change -> add(new Pending(ItemName.of(change.getName()), change)));
+            }
+        }
     }
 
     /** The name's pending change. The row of an item that exists has the version of its last change. */
@@ -91,18 +142,28 @@ final class PendingChanges {
         Change change = pending.change;
         return OVERHEAD_BYTES
                 + change.getName().size()
+                + change.getItems().size()
                 + change.getValue().size()
                 + change.getAttributes().size();
     }
 
-    /** A copy, in order of version. */
+    /** A copy, unpacked and in order of version. */
     List<Pending> all() {
+        unpack();
+        return held();
+    }
+
+    List<Change> toWire() {
+        return held().stream().map(each -> each.change).toList();
+    }
+
+    private List<Pending> held() {
         List<Pending> all = new ArrayList<>(end - first);
         Arrays.stream(changes, first, end).filter(Objects::nonNull).forEach(all::add);
         return all;
     }
 
-    private void pack() {
+    private void compact() {
         int count = 0;
         for (int at = first; at < end; at++) {
             Pending kept = changes[at];

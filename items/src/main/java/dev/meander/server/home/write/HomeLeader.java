@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
@@ -14,16 +15,21 @@ import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
+import dev.meander.wire.Change;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the writes of one home, one {@link ItemWrite} at a time for each name. It lasts for one term and one span,
@@ -42,13 +48,16 @@ final class HomeLeader {
     private final HomeReads reads;
     private final Replica replica;
     private final Leadership leadership;
-    private final Span span;
+    final Span span;
     private final int holdChanges;
     /** A predecessor in the same term may have proposed up to here. */
     private final long inheritedIndex;
 
     /** Oldest first. */
     private final Map<ItemName, ItemWrite> itemWrites = new LinkedHashMap<>();
+
+    /** Those that have been proposed. */
+    private final List<BulkInsert> inserts = new ArrayList<>(0);
 
     private final ArrayDeque<Request> early = new ArrayDeque<>();
     private final Expirer expirer = new Expirer(this);
@@ -96,13 +105,46 @@ final class HomeLeader {
             return;
         }
         ItemWrite itemWrite = itemWrites.get(request.name);
-        if (itemWrite == null) {
+        BulkInsert insert = itemWrite == null ? insertOf(request.name) : null;
+        if (insert != null) {
+            insert.waiting.add(request);
+        } else if (itemWrite == null) {
             itemWrite = new ItemWrite(this, request.name);
             itemWrites.put(request.name, itemWrite);
             itemWrite.begin(request);
         } else {
             itemWrite.enqueue(request);
         }
+    }
+
+    private @Nullable BulkInsert insertOf(ItemName name) {
+        for (int i = 0; i < inserts.size(); i++) {
+            if (inserts.get(i).items.positionOf(name) >= 0) {
+                return inserts.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Logs the insert, without the items that have a write in progress. Otherwise says why not. */
+    @Nullable
+    Failure propose(BulkInsert insert) {
+        if (!isCurrent()) {
+            return notLeader();
+        }
+        if (!resumed) {
+            return Wire.failure(Failure.Code.OVERLOADED, "the home's leader is new");
+        }
+        BitSet busy = new BitSet();
+        itemWrites.keySet().stream()
+                .mapToInt(insert.items::positionOf)
+                .filter(at -> at >= 0)
+                .forEach(busy::set);
+        Failure refusal = log.add(insert, busy);
+        if (refusal == null) {
+            inserts.add(insert);
+        }
+        return refusal;
     }
 
     /** Writes wait in their clients. Beside a drop that lasts longer than any failover, they would only pile up there. */
@@ -121,12 +163,7 @@ final class HomeLeader {
             time.resume();
             services.clock().observeRecent(state.highestVersion());
             services.clock().observe(state.forgotten());
-            state.pending().forEach(pending -> {
-                services.counters().count(CHANGES_RESUMED);
-                ItemWrite itemWrite = new ItemWrite(this, pending.name);
-                itemWrites.put(pending.name, itemWrite);
-                itemWrite.drive(pending);
-            });
+            resume(_ -> true);
         }
         if (!early.isEmpty() && resumed) {
             List<Request> waiting = List.copyOf(early);
@@ -135,9 +172,20 @@ final class HomeLeader {
         }
     }
 
+    /** Finishes these of the pending changes, which nobody else is doing. */
+    void resume(Predicate<Change> which) {
+        state.pending().stream().filter(pending -> which.test(pending.change)).forEach(pending -> {
+            services.counters().count(CHANGES_RESUMED);
+            ItemWrite itemWrite = new ItemWrite(this, pending.name);
+            itemWrites.put(pending.name, itemWrite);
+            itemWrite.drive(pending);
+        });
+    }
+
     void tick(long nowNanos) {
         proceed();
         log.tick(nowNanos);
+        List.copyOf(inserts).forEach(insert -> insert.giveUpIfStuck(nowNanos));
         long stuckNanos = services.map().failover().stuckNanos();
         itemWrites.values().stream()
                 .takeWhile(itemWrite -> nowNanos - itemWrite.createdNanos > stuckNanos)
@@ -161,6 +209,11 @@ final class HomeLeader {
         WriteResult misrouted = failed(replica.notLeader());
         early.forEach(request -> request.reply.accept(misrouted));
         itemWrites.values().forEach(itemWrite -> itemWrite.abandon(misrouted));
+        inserts.forEach(insert -> insert.abandon(misrouted));
+    }
+
+    void ended(BulkInsert insert) {
+        inserts.remove(insert);
     }
 
     void ended(ItemWrite itemWrite) {

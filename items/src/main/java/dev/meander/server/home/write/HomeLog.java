@@ -5,20 +5,27 @@ import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.home.write.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.HomeState.Decision;
+import dev.meander.server.home.state.Insertion;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
+import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the {@link ItemWrite}s of one home have to log into entries, and hands each its decision. */
@@ -34,6 +41,7 @@ final class HomeLog {
     private final ArrayDeque<Entry> proposed = new ArrayDeque<>();
     private final Leadership leadership;
     private final List<Place> done = new ArrayList<>();
+    private final List<Change> donePacked = new ArrayList<>();
     private List<ItemWrite> toRenumber = new ArrayList<>();
     private List<ItemWrite> toLog = new ArrayList<>();
     private int toLogBytes;
@@ -75,11 +83,10 @@ final class HomeLog {
             return;
         }
         long version = Math.max(
-                Math.max(highestVersion, home.state.highestVersion()) + write.getFolded() + 1,
+                nextVersion() + write.getFolded(),
                 HomeState.leastVersion(write, home.services.clock().now()));
         if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
-            itemWrite.refuseSoon(Overload.refuse(
-                    home.services.counters(), WRITES_ITEM_BUSY, "a home takes a million puts a second at most"));
+            itemWrite.refuseSoon(outOfVersions());
             return;
         }
         highestVersion = version;
@@ -93,6 +100,33 @@ final class HomeLog {
         }
     }
 
+    /** Proposes it at once, in an entry of its own, or says why not. */
+    @Nullable
+    Failure add(BulkInsert insert, BitSet busy) {
+        Failure obstacle = leadership.obstacle();
+        if (obstacle != null || leadership.whyPaused() != null) {
+            return obstacle != null ? obstacle : leadership.whyPaused();
+        }
+        InsertRequest request = insert.items.request;
+        long version = Longs.max(nextVersion(), home.services.clock().now(), request.getStamp()) + insert.items.size();
+        if (!home.services.clock().admitsVersion(version)) {
+            return outOfVersions();
+        }
+        highestVersion = version;
+        HomeBatch.Builder batch =
+                newBatch().setInsert(request.toBuilder().setBusy(ByteString.copyFrom(busy.toByteArray())));
+        return propose(batch, result -> insert.logged((Insertion) result)) ? null : home.notLeader();
+    }
+
+    private long nextVersion() {
+        return Math.max(highestVersion, home.state.highestVersion()) + 1;
+    }
+
+    private Failure outOfVersions() {
+        return Overload.refuse(
+                home.services.counters(), WRITES_ITEM_BUSY, "a home takes a million puts a second at most");
+    }
+
     /** For a change that has met a floor. */
     void renumber(ItemWrite itemWrite) {
         toRenumber.add(itemWrite);
@@ -101,6 +135,15 @@ final class HomeLog {
 
     void done(Place change) {
         done.add(change);
+    }
+
+    /** It is logged soon, since until then each checkpoint writes its items once more. */
+    void donePacked(Change change) {
+        donePacked.add(Change.newBuilder()
+                .setVersion(change.getVersion())
+                .setItemCount(change.getItemCount())
+                .build());
+        flushSoon();
     }
 
     void tick(long nowNanos) {
@@ -124,7 +167,12 @@ final class HomeLog {
     /** Changes that are done ride along with the next writes, and get an entry of their own only if none come. */
     private void flush() {
         flushDue = false;
-        if (!home.isCurrent() || (done.isEmpty() && toLog.isEmpty() && toRenumber.isEmpty() && !home.time.hasNews())) {
+        if (!home.isCurrent()
+                || (done.isEmpty()
+                        && donePacked.isEmpty()
+                        && toLog.isEmpty()
+                        && toRenumber.isEmpty()
+                        && !home.time.hasNews())) {
             return;
         }
         List<ItemWrite> writes = toLog;
@@ -139,9 +187,7 @@ final class HomeLog {
         List<ItemWrite> again = toRenumber;
         toRenumber = new ArrayList<>();
         proposedNanos = home.services.loop().nanos();
-        HomeBatch.Builder batch =
-                HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDone(done);
-        done.clear();
+        HomeBatch.Builder batch = newBatch();
         again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
         batch.setFresh(writes.stream().allMatch(itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
@@ -152,19 +198,37 @@ final class HomeLog {
             }
         }
         home.time.addTo(batch);
-        Command command = Command.newBuilder().setHome(batch).build();
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
-        if (!leadership.propose(
-                command, result -> logged(again, writes, (Decision[]) requireNonNull(result)), home::end)) {
+        propose(batch, result -> logged(again, writes, (Decision[]) result));
+    }
+
+    private HomeBatch.Builder newBatch() {
+        HomeBatch.Builder batch = HomeBatch.newBuilder()
+                .setClock(home.services.clock().now())
+                .addAllDone(done)
+                .addAllDonePacked(donePacked);
+        done.clear();
+        donePacked.clear();
+        return batch;
+    }
+
+    /** The leader ends if that fails. {@code logged} is given the result, unless the leader has ended by then. */
+    private boolean propose(HomeBatch.Builder batch, Consumer<Object> logged) {
+        Consumer<@Nullable Object> complete = result -> {
+            if (home.isCurrent()) {
+                logged.accept(requireNonNull(result));
+            } else {
+                home.end();
+            }
+        };
+        boolean taken = leadership.propose(Command.newBuilder().setHome(batch).build(), complete, home::end);
+        if (!taken) {
             home.end();
         }
+        return taken;
     }
 
     private void logged(List<ItemWrite> again, List<ItemWrite> writes, Decision[] decisions) {
-        if (!home.isCurrent()) {
-            home.end();
-            return;
-        }
         Entry entry = proposed.remove();
         admission.finished(entry.writes, entry.beganNanos, home.services.loop().nanos());
         int next = 0;

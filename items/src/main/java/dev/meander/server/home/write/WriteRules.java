@@ -8,6 +8,8 @@ import dev.meander.wire.Write;
 
 /** What a client's write must look like, whatever the state of its item. */
 final class WriteRules {
+    static final String NAME_RULE = "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512";
+
     private WriteRules() {}
 
     /** @throws IllegalArgumentException naming the rule that it breaks */

@@ -151,7 +151,8 @@ public final class WriteService {
         return ground.detoured();
     }
 
-    private @Nullable HomeLeader leaderOf(Replica home) {
+    @Nullable
+    HomeLeader leaderOf(Replica home) {
         HomeLeader leader = leaders.get(home.id());
         if (leader != null && leader.isCurrent()) {
             return leader;
@@ -172,7 +173,7 @@ public final class WriteService {
 
     private @Nullable Failure refusal(Write write) {
         if (!ItemName.isWellFormed(write.getName())) {
-            return Wire.failure(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512");
+            return Wire.failure(Failure.Code.INVALID, WriteRules.NAME_RULE);
         }
         if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
             return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");

@@ -99,6 +99,15 @@ public final class Residency implements ReplicaHost.Memory {
         this.importing = importing;
     }
 
+    /** Begins to load what an import has left on the disk, as far as it fits. Gives how many replicas are yet to come. */
+    public int endImport() {
+        imported.clear();
+        fill();
+        return (int) leftOnDisk.stream()
+                .filter(replica -> isLoadable(replica) || isAwaited(replica))
+                .count();
+    }
+
     public void onLoaded(Runnable listener) {
         listeners.add(listener);
     }

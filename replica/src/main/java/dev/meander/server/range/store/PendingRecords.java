@@ -28,7 +28,7 @@ final class PendingRecords {
      * What the last checkpoint of one range left.
      *
      * @param newest the highest version that was pending then
-     * @param ids the record of each change that has one, by its version
+     * @param ids the record of each change that has one, by its version, which is negated while it is packed
      */
     private record Saved(long newest, Map<Long, Long> ids) {}
 
@@ -67,8 +67,9 @@ final class PendingRecords {
             if (version > before.newest) {
                 meta.addPending(change);
             } else {
-                Long id = before.ids.get(version);
-                ids.put(version, id != null ? id : put(range, change, changes));
+                long key = change.getItemCount() == 0 ? version : -version;
+                Long id = before.ids.get(key);
+                ids.put(key, id != null ? id : put(range, change, changes));
             }
         }
         before.ids.forEach((version, id) -> {

@@ -1,0 +1,171 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.ITEMS_INSERTED_IN_BULK;
+import static dev.meander.server.base.Counters.Event.WRITES;
+
+import dev.meander.protocol.Wire;
+import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.state.Insertion;
+import dev.meander.server.home.write.HomeLeader.Request;
+import dev.meander.wire.Change;
+import dev.meander.wire.Failure;
+import dev.meander.wire.InsertReceipt;
+import dev.meander.wire.InsertReply;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes thousands of new items through the steps of an {@link ItemWrite} together: one check of each ground range, one
+ * entry and one receipt at their home, and one packed step for each range. The home skips every item that it has a trace
+ * of, and the client writes those one by one. So an insert has no departures, and a late copy of it overwrites nothing.
+ *
+ * <p>From its proposal to its end it holds its names, and their other writes wait. It handles only the usual course. If
+ * it meets a floor, is stuck or loses its leader, its changes are pending like any others, and each is finished by itself.
+ */
+final class BulkInsert {
+    final NewItems items;
+    final List<Request> waiting = new ArrayList<>(0);
+    private final HomeLeader home;
+    private final Consumer<Message.Builder> reply;
+    private List<Change> pending = List.of();
+    private InsertReceipt receipt = InsertReceipt.getDefaultInstance();
+    private long sentNanos;
+
+    /** Checks, and later steps, that have yet to be answered. */
+    private int open;
+
+    private boolean ended;
+
+    BulkInsert(HomeLeader home, NewItems items, Consumer<Message.Builder> reply) {
+        this.home = home;
+        this.items = items;
+        this.reply = reply;
+    }
+
+    void begin() {
+        open = 1;
+        for (int at = 0; at < items.size() && !ended; at = items.endOfRange(at, items.size(), home.services.map())) {
+            open++;
+            home.ground.check(items.groundKey(at), null, this::checked);
+        }
+        checked(home.log.admit());
+    }
+
+    private void checked(@Nullable Failure verdict) {
+        if (!ended) {
+            Failure refusal = verdict == null && --open == 0 ? home.propose(this) : verdict;
+            if (refusal != null) {
+                answer(Message.newBuilder().setFailure(refusal));
+            }
+        }
+    }
+
+    void logged(Insertion insertion) {
+        if (insertion.failure() != null) {
+            finish(Message.newBuilder().setFailure(insertion.failure()));
+            return;
+        }
+        receipt = insertion.receipt();
+        pending = insertion.pending();
+        sentNanos = home.services.loop().nanos();
+        BitSet skipped = BitSet.valueOf(receipt.getSkipped().toByteArray());
+        open = 1;
+        int end = 0;
+        for (Change stretch : pending) {
+            int start = skipped.nextClearBit(end);
+            end = start + stretch.getItemCount();
+            send(start, end, stretch.getVersion());
+        }
+        countDown();
+    }
+
+    private void send(int from, int to, long version) {
+        for (int start = from, end; start < to; start = end) {
+            end = items.endOfRange(start, to, home.services.map());
+            Slice slice = new Slice(start, end, version + start - from);
+            open++;
+            home.ground.send(items.groundKey(start), items.step(start, end, slice.version), slice);
+        }
+    }
+
+    private void countDown() {
+        if (--open == 0) {
+            for (Change stretch : pending) {
+                home.log.donePacked(stretch);
+                home.services.counters().add(WRITES, stretch.getItemCount());
+                home.services.counters().add(ITEMS_INSERTED_IN_BULK, stretch.getItemCount());
+            }
+            finish(Message.newBuilder()
+                    .setInsertReply(
+                            InsertReply.newBuilder().setSpan(Wire.of(home.span)).setReceipt(receipt)));
+        }
+    }
+
+    void giveUpIfStuck(long nowNanos) {
+        if (!ended
+                && !pending.isEmpty()
+                && nowNanos - sentNanos > home.services.map().failover().stuckNanos()) {
+            leaveToItemWrites("a ground range has yet to take its items");
+        }
+    }
+
+    private void leaveToItemWrites(String cause) {
+        home.resume(change -> change.getVersion() >= receipt.getVersion()
+                && change.getVersion() < receipt.getVersion() + receipt.getCount());
+        finish(Wire.failed(Failure.Code.IN_DOUBT, cause));
+    }
+
+    /** The home has another leader or span. */
+    void abandon(WriteResult misrouted) {
+        answer(Message.newBuilder()
+                .setFailure(misrouted.getFailure().toBuilder().setCode(Failure.Code.IN_DOUBT)));
+        waiting.forEach(request -> request.reply().accept(misrouted));
+    }
+
+    private void finish(Message.Builder outcome) {
+        home.ended(this);
+        waiting.forEach(home::submit);
+        answer(outcome);
+    }
+
+    private void answer(Message.Builder outcome) {
+        ended = true;
+        reply.accept(outcome);
+    }
+
+    /** The items that the map puts in one ground range. */
+    private final class Slice implements GroundCaller.Sender {
+        final int from;
+        final int to;
+        final long version;
+
+        Slice(int from, int to, long version) {
+            this.from = from;
+            this.to = to;
+            this.version = version;
+        }
+
+        @Override
+        public boolean isWaiting() {
+            return !ended && home.isCurrent();
+        }
+
+        @Override
+        public void stepped(StepReply.Result result, long floor) {
+            switch (result) {
+                case DONE -> countDown();
+                case PARTLY_HERE -> {
+                    send(from, to, version);
+                    countDown();
+                }
+                default -> leaveToItemWrites("the ground wants newer versions of the items");
+            }
+        }
+    }
+}

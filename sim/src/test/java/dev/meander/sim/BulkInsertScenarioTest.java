@@ -1,0 +1,199 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Outcome;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.NameSlices;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Fault;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Meddler;
+import dev.meander.sim.cluster.Nemesis;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Pace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** New items that travel packed keep every promise of single writes. */
+class BulkInsertScenarioTest {
+    private static final int ROUNDS = 50;
+    private static final int NEW_PER_ROUND = 16;
+    private static final List<Fault> FAULTS = List.of(
+            Fault.KILL,
+            Fault.POWER_LOSS,
+            Fault.BLACKOUT,
+            Fault.CLEAN_STOP,
+            Fault.PAUSE,
+            Fault.ISOLATION,
+            Fault.PARTITION,
+            Fault.BROKEN_PAIR,
+            Fault.RESETS,
+            Fault.BAD_WEATHER,
+            Fault.CLOCK_JUMP,
+            Fault.SLOW_DISK,
+            Fault.WIPED_DISK);
+
+    /** Each round's names overlap with each other and with the last round's, and the faults come while they are on their way. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void importersAndWritersOfTheSameItemsRaceThroughFaults(long seed) {
+        Stage stage = new Stage(
+                seed,
+                6,
+                Map.of(
+                        "range.max-items",
+                        "40",
+                        "notes.retention-ms",
+                        seed % 2 == 0 ? "1000" : "30000",
+                        "checkpoint.ms",
+                        seed % 3 == 0 ? "10" : "500"));
+        Meddler meddler = new Meddler(
+                stage.cluster,
+                List.of(Meddler.Kind.values()),
+                () -> Stage.key(Stage.bike(0), stage.town.place()),
+                SECONDS);
+        Nemesis nemesis = new Nemesis(stage.cluster, meddler, List.of(stage.town), 6 * SECONDS);
+        List<SimClient> importers = new ArrayList<>(List.of(importer(stage), importer(stage)));
+        meddler.start();
+        for (int round = 0; round < ROUNDS; round++) {
+            int first = round * NEW_PER_ROUND;
+            importers.forEach(importer -> importer.load(
+                    Stream.generate(() -> edit(stage, first, 0.05))
+                            .limit(NEW_PER_ROUND)
+                            .toList(),
+                    _ -> {}));
+            for (int i = 0; i < 4; i++) {
+                stage.client.write(List.of(edit(stage, first, 0.5)), _ -> {});
+                stage.client.read(
+                        i == 0
+                                ? Question.search(new Area.Circle(stage.town.place(), 500))
+                                : Question.get(anyName(stage, first)),
+                        Pace.EAGER,
+                        _ -> {});
+                stage.world.runFor(stage.world.between(1, 3 * MILLIS));
+                if (stage.world.chance(0.04)) {
+                    nemesis.inject(stage.world.pick(FAULTS));
+                } else if (stage.world.chance(0.02)) {
+                    SimClient stopped = importers.set(0, importer(stage));
+                    stopped.loop.at(stage.world.now(), stopped.client::close);
+                    stage.cluster.clients.remove(stopped);
+                }
+            }
+            stage.world.runFor(stage.world.between(MILLIS, 600 * MILLIS));
+        }
+        meddler.stop();
+        nemesis.repairAll();
+        assertThat(stage.finish()).containsKey("items_inserted_in_bulk");
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("insert.seeds", 30));
+    }
+
+    @Test
+    void aLostReplyIsAnsweredByBothPartsOfAHomeThatHasSplit() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.cluster.network.setCensor(message ->
+                message.hasInsertReply() ? message.toBuilder().setCall(0).build() : message);
+        List<Outcome> outcomes = load(stage, 40);
+        stage.world.runFor(SECONDS);
+        stage.split(NameSlices.span(1, 2).start());
+        stage.cluster.network.setCensor(message -> message);
+
+        stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
+        assertThat(outcomes).allMatch(outcome -> outcome.saved() && !outcome.existed());
+        assertThat(stage.cluster.total("writes")).isEqualTo(40);
+        stage.finish();
+    }
+
+    @Test
+    void itemsStayPackedWhileTheGroundSplitsUnderThem() {
+        Stage stage = new Stage(1, 6, Map.of());
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int batch = 0; batch < 100; batch++) {
+            List<Edit> edits = puts(stage, 10 * batch, 10);
+            stage.world.after(1 + batch * 2 * MILLIS, () -> stage.client.load(edits, outcomes::addAll));
+        }
+        while (outcomes.size() < 1000) {
+            stage.split(new Key(stage.town.place().cell(), 0));
+        }
+
+        assertThat(stage.cluster.ranges(Span.GROUND)).hasSizeGreaterThan(2);
+        assertThat(stage.finish()).containsEntry("items_inserted_in_bulk", 1000L);
+    }
+
+    /** The pending items are saved packed at first, and one by one once they are stuck. */
+    @Test
+    void anInsertWhoseGroundIsAwayIsFinishedAfterItsHomeHasRestarted() {
+        Stage stage = new Stage(1, 9, Map.of());
+        stage.cluster.network.setCensor(message -> message.getStep().getStepsCount() > 0
+                ? message.toBuilder().setCall(0).clearStep().build()
+                : message);
+        load(stage, 20);
+        stage.world.runFor(8 * SECONDS);
+        assertThat(stage.cluster.total("changes_resumed")).isPositive();
+
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
+
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(stage.town.place(), 1e6)))
+                        .hits())
+                .hasSize(20);
+        stage.finish();
+    }
+
+    @Test
+    void aClusterOfTheLastReleaseGetsOrdinaryWrites() {
+        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
+        List<Outcome> outcomes = load(stage, 20);
+        stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
+
+        assertThat(outcomes).allMatch(Outcome::saved);
+        assertThat(stage.cluster.total("items_inserted_in_bulk")).isZero();
+        stage.finish();
+    }
+
+    private static SimClient importer(Stage stage) {
+        return stage.cluster.addClient(options -> options);
+    }
+
+    private static Name anyName(Stage stage, int first) {
+        return Stage.bike(first + stage.world.random().nextInt(2 * NEW_PER_ROUND));
+    }
+
+    private static Edit edit(Stage stage, int first, double deletes) {
+        return new Edit(
+                anyName(stage, first), stage.world.chance(deletes) ? null : stage.town.place(), 0, Condition.NONE);
+    }
+
+    private static List<Edit> puts(Stage stage, int first, int count) {
+        return IntStream.range(first, first + count)
+                .mapToObj(number -> Edit.put(Stage.bike(number), stage.town.place()))
+                .toList();
+    }
+
+    /** The list is empty until the call has ended. */
+    private static List<Outcome> load(Stage stage, int count) {
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.load(puts(stage, 0, count), outcomes::addAll);
+        return outcomes;
+    }
+}
