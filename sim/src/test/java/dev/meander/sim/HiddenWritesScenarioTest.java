@@ -330,6 +330,7 @@ class HiddenWritesScenarioTest {
     @ValueSource(booleans = {false, true})
     void aWriteThatWasSeenButNotAcknowledgedStays(boolean askLeader) {
         beginOnOneSetOfServers(12);
+        keepHomeLedByPartner();
         Runnable heal = cutOff(List.of(restored, partner));
         DiskImage copy = restored.drive.image.copy();
         write(300 * MILLIS);
@@ -355,8 +356,7 @@ class HiddenWritesScenarioTest {
         begin(1, 12, true);
         stage.place(GROUND, List.of(otherIn(restored), otherIn(partner), otherIn(third)));
         world.runFor(5 * SECONDS);
-        stage.lead(HOME, partner);
-        stage.put(bike(0), PLACE);
+        keepHomeLedByPartner();
         third.drive.syncNanos *= withThird ? 4000 : 1;
         Runnable heal = cutOff(withThird ? List.of(restored, partner, third) : List.of(restored, partner));
         DiskImage copy = restored.drive.image.copy();
@@ -453,6 +453,14 @@ class HiddenWritesScenarioTest {
         restored = holders.get(0);
         partner = holders.get(1);
         third = holders.get(2);
+    }
+
+    /** The planner would hand it back, and the writes after a cut would then wait for an election. */
+    private void keepHomeLedByPartner() {
+        censor(message -> message.getControl().hasOrders());
+        stage.lead(HOME, partner);
+        stage.put(bike(0), PLACE);
+        assertThat(stage.leader(HOME)).isSameAs(partner);
     }
 
     private void leadAll(Machine leader) {
