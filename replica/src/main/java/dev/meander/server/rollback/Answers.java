@@ -76,10 +76,8 @@ final class Answers {
                 .toList();
         List<Long> silent = others.stream().filter(node -> !answers(node)).toList();
         boolean own = DiskPeers.votersOf(ground).anyMatch(node -> node == self);
-        boolean inDoubt = own
-                && !silent.stream()
-                        .allMatch(
-                                node -> parted.test(node) || reportsParting(self, node) || reportsParting(node, self));
+        LongPredicate hadParted = node -> parted.test(node) || reportsParting(self, node) || reportsParting(node, self);
+        boolean inDoubt = own && !silent.stream().allMatch(hadParted::test);
         return silent.size() <= 1
                 && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
     }
