@@ -127,7 +127,7 @@ class BulkInsertScenarioTest {
         List<Outcome> outcomes = new ArrayList<>();
         for (int batch = 0; batch < 100; batch++) {
             List<Edit> edits = puts(stage, 10 * batch, 10);
-            stage.world.after(1 + batch * 2 * MILLIS, () -> stage.client.load(edits, outcomes::addAll));
+            stage.world.after(1 + batch * 2L * MILLIS, () -> stage.client.load(edits, outcomes::addAll));
         }
         while (outcomes.size() < 1000) {
             stage.split(new Key(stage.town.place().cell(), 0));
