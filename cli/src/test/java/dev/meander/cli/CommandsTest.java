@@ -225,6 +225,7 @@ class CommandsTest {
         }
         assertThat(URI.create(base + "/metrics").toURL().openStream())
                 .asString(UTF_8)
-                .contains("\nmeander_server_ready 1.0\n");
+                .contains("\nmeander_server_ready 1.0\n")
+                .containsPattern("\nmeander_server_memory_needed_bytes [1-9]");
     }
 }

@@ -97,6 +97,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                         probe = new PeerProbe(fresh.host(), runtime);
                         name = fresh.host().self().getName();
                         node = fresh;
+                        metrics.memory = fresh::memoryUse;
                     },
                     runtime);
             CompletableFuture.anyOf(started, ended).join();

@@ -3,6 +3,7 @@ package dev.meander.launch;
 import dev.meander.gateway.common.StageHistograms;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.StageTimes;
+import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.ServerStage;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -14,6 +15,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** One server process's figures, for Prometheus. Reading them needs no turn of the loop, which may be what is stuck. */
 final class ServerMetrics {
@@ -22,6 +24,9 @@ final class ServerMetrics {
     final CallMetrics calls;
     final DiskMetrics disk;
     final StageTimes<ServerStage> stages = new StageTimes<>(ServerStage.class);
+
+    /** Of the node that runs now. */
+    volatile Supplier<MemoryUse> memory = () -> MemoryUse.UNKNOWN;
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Histogram loopDelay = seconds(
@@ -35,6 +40,15 @@ final class ServerMetrics {
         gauge("heap_bytes", "Java heap in use", () -> runtime.totalMemory() - runtime.freeMemory())
                 .register(registry);
         gauge("heap_limit_bytes", "Size to which the heap may grow", runtime::maxMemory)
+                .register(registry);
+        gauge("memory_bytes", "Memory that ranges take", () ->
+                        (double) memory.get().usedBytes())
+                .register(registry);
+        gauge("memory_needed_bytes", "The least memory.mb that keeps all ranges in memory", () ->
+                        (double) memory.get().neededBytes())
+                .register(registry);
+        gauge("memory_limit_bytes", "memory.mb, as it is in force", () ->
+                        (double) memory.get().limitBytes())
                 .register(registry);
         ProcessMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

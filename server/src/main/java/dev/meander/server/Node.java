@@ -13,6 +13,7 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
+import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
@@ -194,6 +195,11 @@ public final class Node {
     /** For any thread. */
     public Map<String, Long> counters() {
         return services.counters().snapshot();
+    }
+
+    /** For any thread. */
+    public MemoryUse memoryUse() {
+        return services.counters().memory;
     }
 
     /** By range id. */

@@ -61,6 +61,9 @@ public final class Counters {
 
     public final StageTimes<ServerStage> stages;
 
+    /** As of the last tick. */
+    public volatile MemoryUse memory = MemoryUse.UNKNOWN;
+
     /** Query threads count too. */
     private final LongAdder[] counts =
             Stream.generate(LongAdder::new).limit(Event.values().length).toArray(LongAdder[]::new);

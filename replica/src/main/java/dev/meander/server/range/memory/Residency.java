@@ -6,6 +6,7 @@ import static dev.meander.server.range.state.RangeState.Shortage.MIN_STAY_NANOS;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.ReplicaHost;
@@ -246,8 +247,13 @@ public final class Residency implements ReplicaHost.Memory {
             logBytes += replica.raft().logBytes();
             pendingBytes += replica.state().pendingBytes();
         }
-        budget.recount(disk.indexBytes(), rowBytes, homeBytes, logBytes + pendingBytes);
+        long indexBytes = disk.indexBytes();
+        budget.recount(indexBytes, rowBytes, homeBytes, logBytes + pendingBytes);
         allFit = wholeBytes + logBytes < budget.limit() * ALL_FIT_IN;
+        services.counters().memory = new MemoryUse(
+                indexBytes + budget.taken(),
+                indexBytes + (long) ((wholeBytes + logBytes) / ALL_FIT_IN),
+                services.settings().memoryBytes());
         startReads();
         if (!importing) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
