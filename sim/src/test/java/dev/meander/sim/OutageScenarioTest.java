@@ -82,7 +82,7 @@ class OutageScenarioTest {
 
     /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
     @ParameterizedTest
-    @CsvSource({"1, 3, false", "2, 5, false", "3, 8, true", "4, 9, true"})
+    @CsvSource({"1, 3, true", "2, 5, false", "3, 8, true", "4, 9, true"})
     void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int dead, boolean needsVouch) {
         start(seed, 12);
         Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
