@@ -401,7 +401,7 @@ public final class GroundState implements RangeState {
             cells[i] = StepService.cellOf(step);
         }
         if (blind) {
-            newItems.prefetch(names);
+            newItems.prefetch(names, steps);
         } else if (names.length > 2 && pages.isWhole()) {
             index().prefetch(cells, names);
         }

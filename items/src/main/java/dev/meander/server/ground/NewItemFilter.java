@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import dev.meander.protocol.Fingerprints;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ final class NewItemFilter {
     private long newestSeen = Long.MAX_VALUE;
 
     private long newestTaken;
-    /** The names of the steps taken without the rows, so that a repeated one is not counted twice. */
+    /** The steps taken without the rows, so that a repeated one is neither counted nor recorded twice. */
     private @Nullable Fingerprints taken;
 
     long newestSeen() {
@@ -42,10 +43,10 @@ final class NewItemFilter {
     }
 
     /** Has the cache misses of taking these overlap. */
-    void prefetch(ItemName[] names) {
+    void prefetch(ItemName[] names, List<Change> steps) {
         if (taken != null) {
-            for (ItemName name : names) {
-                taken.prefetch(name.hash());
+            for (int i = 0; i < names.length; i++) {
+                taken.prefetch(fingerprint(names[i], steps.get(i)));
             }
         }
     }
@@ -56,7 +57,12 @@ final class NewItemFilter {
             taken = new Fingerprints(0);
         }
         newestTaken = Math.max(newestTaken, step.getVersion());
-        return taken.add(name.hash());
+        return taken.add(fingerprint(name, step));
+    }
+
+    /** Names with one hash have one home, which gives out no version twice. The square defeats chosen hashes. */
+    private static long fingerprint(ItemName name, Change step) {
+        return name.hash() + step.getVersion() * step.getVersion();
     }
 
     /** Frees its memory. A copy of a step that it has taken will then need the rows. */

@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.HistoryState;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepRequest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NewItemFilterTest {
@@ -96,6 +102,33 @@ class NewItemFilterTest {
         cold.apply(entry.build(), () -> {});
         assertThat(ground.partAt(BIKE.groundKey(CELL + 1)).index()).isNull();
         assertThat(ground.needsRows(arrival(8, true))).isFalse();
+    }
+
+    @Test
+    void eachOfTwoNamesWithOneHashIsRecordedOnce() {
+        List<HistoryRecord> records = new ArrayList<>();
+        RangeMeta recording = RangeMeta.newBuilder()
+                .setHistory(HistoryState.newBuilder().setTime(1).setLayers(HistoryRecord.ALL_LAYERS))
+                .build();
+        GroundState empty = new GroundState(Span.GROUND, recording, new Counters(), new Departures(0), records::add);
+        empty.loader().install();
+        empty.evict();
+        ColdRange cold = new ColdRange(empty);
+        cold.importing = true;
+        List<ItemName> twins = Stream.of(
+                        "0048205d483f7e6a7134134b5d303f5264342c2c603623125d61256e1245",
+                        "53175f3927465808605141297d753c212531606e1d151f67106d3a31111f")
+                .map(id -> ItemName.of(new byte[] {'a'}, HexFormat.of().parseHex(id)))
+                .toList();
+
+        for (int i = 0; i < 4; i++) {
+            Command.Builder entry = arrival(5 + i % 2, true).toBuilder();
+            entry.getStepsBuilder().getStepsBuilder(0).setName(twins.get(i % 2).toWire());
+            cold.apply(entry.build(), () -> {});
+        }
+
+        assertThat(twins.getFirst().hash()).isEqualTo(twins.getLast().hash());
+        assertThat(records).map(HistoryRecord::name).isEqualTo(twins);
     }
 
     private static GroundState unread(RangeMeta meta) {
