@@ -78,6 +78,11 @@ public record Change(
         return place == null && !extras.patch;
     }
 
+    /** Whether its client is told not to fold it, so that feeds must show it. Most are. */
+    public boolean unfolded() {
+        return value.hashCode() % 8 != 1;
+    }
+
     public Change emptied() {
         return new Change(item, place, "", condition, ifVersion, extras);
     }

@@ -20,6 +20,7 @@ public sealed interface Event {
     String NOT_FOUND = "not_found";
     String UNAVAILABLE = "unavailable";
     String UNKNOWN = "outcome_unknown";
+    String CURSOR_EXPIRED = "cursor_expired";
 
     enum Role {
         LOAD,
@@ -77,6 +78,13 @@ public sealed interface Event {
 
     /** The deletion of a whole layer. */
     record Drop(String layer, Call call) implements Event {}
+
+    /** One change in a feed. In a drop, {@code item} is the layer. */
+    record Given(
+            String op, String item, long version, @Nullable Copy copy) {}
+
+    /** One page of a feed. */
+    record Changes(Subscription feed, Call call, List<Given> changes, String cursor, boolean more) implements Event {}
 
     /** Whom a search says that it contacted. */
     record Route(List<String> servers, List<Cells> covering, int chases) {}

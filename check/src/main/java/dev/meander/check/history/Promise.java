@@ -1,12 +1,13 @@
 package dev.meander.check.history;
 
-/** The five promises, in their documented order. */
+/** The promises, in their documented order. */
 public enum Promise {
     DURABLE(1, "Durable: an acknowledged write survives, and applies once"),
     EXACT(2, "Exact: everything inside the radius, nothing outside, nothing twice"),
     MOVES(3, "Moves: at the old place or the new one, never both and never neither"),
     WHOLE(4, "Whole or nothing: through rebalancing and lost majorities"),
-    LOCAL(5, "Local: only servers whose ranges meet the covering");
+    LOCAL(5, "Local: only servers whose ranges meet the covering"),
+    FEED(6, "Feed: every change once and in order, or an error");
 
     public final int number;
     public final String text;

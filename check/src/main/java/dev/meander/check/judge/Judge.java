@@ -1,5 +1,6 @@
 package dev.meander.check.judge;
 
+import com.google.common.collect.Multimaps;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.BrokenLink;
 import dev.meander.check.history.Event.Count;
@@ -31,6 +32,10 @@ public final class Judge {
         }
         history.all(Count.class).forEach(answers::judge);
         answers.judgeFinalAgreement();
+        Multimaps.asMap(Multimaps.index(
+                        history.all(Event.Changes.class), page -> page.feed().id()))
+                .values()
+                .forEach(pages -> new FeedRules(history, verdicts, pages).judge());
         new TimeoutRules(history, verdicts).judge();
         verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
         verdicts.count(Promise.WHOLE, "merges", growth(history, Layout::merges));

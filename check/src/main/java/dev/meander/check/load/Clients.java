@@ -9,9 +9,11 @@ import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
+import dev.meander.check.history.Promise;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Recorder;
+import dev.meander.check.history.Subscription;
 import dev.meander.check.load.Door.Row;
 import dev.meander.check.load.Door.Rows;
 import dev.meander.check.load.Door.Saved;
@@ -165,6 +167,26 @@ public final class Clients implements AutoCloseable {
         }
         recorder.add(new Drop(layer, ended(Role.LOAD, door, start, false, failure)));
         return failure == null;
+    }
+
+    Event.Changes changes(Subscription feed, @Nullable String cursor, RandomGenerator random) {
+        Door door = random.nextBoolean() ? eitherDoor(random) : anyDoor(random);
+        long start = recorder.now();
+        Door.Page page = new Door.Page(List.of(), "", false);
+        MeanderException failure = null;
+        try {
+            page = door.changes(feed, cursor, random.nextInt(1, 2000), Duration.ofMillis(random.nextInt(2) * 200L));
+        } catch (MeanderException e) {
+            failure = e;
+        }
+        Call call = ended(Role.LOAD, door, start, false, failure);
+        Event.Changes changes = new Event.Changes(feed, call, page.changes(), page.cursor(), page.more());
+        recorder.add(changes);
+        return changes;
+    }
+
+    void expectFeedsToCatchUp(boolean met) {
+        recorder.expect(Promise.FEED, "feeds that catch up at the end", met, "their calls kept failing");
     }
 
     /** For calls so rare that HTTP needs half of them. */

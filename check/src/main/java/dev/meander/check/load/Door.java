@@ -2,8 +2,10 @@ package dev.meander.check.load;
 
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Query;
+import dev.meander.check.history.Subscription;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +22,15 @@ interface Door extends AutoCloseable {
 
     record Rows(List<Row> rows, int pages, @Nullable Route route) {}
 
+    record Page(List<Given> changes, String cursor, boolean more) {}
+
     Saved write(Change change);
 
     Rows read(Query query);
 
     long count(Query query);
+
+    Page changes(Subscription feed, @Nullable String cursor, int limit, Duration wait);
 
     /** How many items each layer has. */
     Map<String, Long> layers();

@@ -5,11 +5,13 @@ import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
 import dev.meander.check.history.Where;
 import dev.meander.client.ErrorCode;
@@ -56,6 +58,7 @@ final class HttpDoor implements Door {
             case PRESENT -> parameters.add("if_present=true");
             case VERSION -> parameters.add("if_version=" + change.ifVersion());
         }
+        parameters.add("fold=" + !change.unfolded());
         String path = target(path(change.item()), parameters);
         if (change.deletes()) {
             return new Saved(0, send("DELETE", path, null).required("deleted").asBoolean());
@@ -140,6 +143,37 @@ final class HttpDoor implements Door {
     @Override
     public void drop(String layer) {
         var _ = send("DELETE", "/v1/layers/" + layer, null);
+    }
+
+    @Override
+    public Page changes(Subscription feed, @Nullable String cursor, int limit, Duration wait) {
+        List<String> parameters = new ArrayList<>(List.of(
+                "slice=" + feed.slice() + "/" + feed.slices(), "limit=" + limit, "wait_s=" + wait.toMillis() / 1e3));
+        feed.layers().forEach(layer -> parameters.add("layer=" + layer));
+        Place centre = feed.centre();
+        if (centre != null) {
+            parameters.addAll(List.of("lat=" + centre.lat(), "lon=" + centre.lon(), "radius_m=" + feed.radius()));
+        }
+        if (cursor != null || feed.snapshot()) {
+            parameters.add(cursor != null ? "cursor=" + cursor : "start=snapshot");
+        }
+        JsonNode page = send("GET", target("/v1/changes", parameters), null);
+        return new Page(
+                page.required("changes").valueStream().map(HttpDoor::given).toList(),
+                page.required("cursor").asString(),
+                page.required("more").asBoolean());
+    }
+
+    private static Given given(JsonNode change) {
+        String op = change.required("op").asString();
+        String layer = change.required("layer").asString();
+        return op.equals("drop")
+                ? new Given(op, layer, 0, null)
+                : new Given(
+                        op,
+                        layer + "/" + change.required("id").asString(),
+                        version(change),
+                        op.equals("put") ? row(change).copy() : null);
     }
 
     private static List<String> scope(Query query) {

@@ -6,16 +6,21 @@ import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
+import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
 import dev.meander.check.history.Where;
 import dev.meander.client.Answer;
+import dev.meander.client.ChangePage;
 import dev.meander.client.Explain;
+import dev.meander.client.Feed;
 import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
@@ -26,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Calls through the Java client. */
 record JavaDoor(MeanderClient client, Duration timeout) implements Door {
@@ -63,6 +69,27 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         return query.kind() == Kind.EXPORT ? client.count(query.layers().getFirst()) : client.count(search(query));
     }
 
+    @Override
+    public Page changes(Subscription terms, @Nullable String cursor, int limit, Duration wait) {
+        Feed feed = terms.layers().isEmpty() ? Feed.ofAllLayers() : Feed.of(terms.layers());
+        Place centre = terms.centre();
+        feed = centre == null ? feed : feed.inCircle(centre.lat(), centre.lon(), terms.radius());
+        feed = cursor != null ? feed.after(cursor) : terms.snapshot() ? feed.fromSnapshot() : feed;
+        ChangePage page = client.changes(
+                feed.slice(terms.slice(), terms.slices()).limit(limit).waitUpTo(wait));
+        return new Page(page.changes().stream().map(JavaDoor::given).toList(), page.cursor(), page.more());
+    }
+
+    private static Given given(ItemChange change) {
+        String name = change.id().isEmpty() ? change.layer() : change.layer() + "/" + change.id();
+        Item item = change.item();
+        return new Given(
+                change.op().label(),
+                name,
+                change.version(),
+                item == null ? null : row(item, 0).copy());
+    }
+
     private static Write request(Change change) {
         String layer = Query.layerOf(change.item());
         String id = Query.idOf(change.item());
@@ -78,6 +105,7 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             write = place == null ? Write.delete(layer, id) : Write.put(layer, id, place.lat(), place.lon(), value);
         }
         write = extras.sentFields().isEmpty() ? write : write.fields(extras.sentFields());
+        write = change.unfolded() ? write.unfolded() : write;
         write = extras.ttl() == 0 ? write : write.ttlSeconds(extras.ttl());
         for (Where where : extras.where()) {
             write = write.where(where.toString());

@@ -35,12 +35,14 @@ public final class Workload implements Load {
     private final Clients clients;
     private final World world;
     private final Crew crew;
+    private final Followers followers;
     private final List<Place> residences = new ArrayList<>();
 
     public Workload(Clients clients, World world, long seed) {
         this.clients = clients;
         this.world = world;
         crew = new Crew(seed);
+        followers = new Followers(clients, world);
         RandomGenerator random = new SplittableRandom(seed);
         IntStream.range(0, RESIDENTS).forEach(i -> residences.add(World.inTown(i / 2, random)));
     }
@@ -69,6 +71,7 @@ public final class Workload implements Load {
         crew.hire(4, 0.01 * rate, (_, random) -> clients.read(varied(wideSearch(random), random), random));
         crew.hire(4, 0.02 * rate, (_, random) -> clients.read(anyGet(random), random));
         crew.hire(2, 0.005 * rate, (_, random) -> clients.count(anyCount(random), random));
+        followers.start(crew);
         new Fleet(clients, world).start(crew, 0.12 * rate);
         crew.repeat(0.1, new Fair(clients, world)::hold);
         if (world.alone()) {
@@ -199,5 +202,6 @@ public final class Workload implements Load {
     @Override
     public void close() {
         crew.close();
+        followers.catchUp();
     }
 }

@@ -1,0 +1,62 @@
+package dev.meander.check.judge;
+
+import static dev.meander.check.judge.Story.FAR;
+import static dev.meander.check.judge.Story.HERE;
+import static dev.meander.check.judge.Story.ok;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.check.history.Event;
+import dev.meander.check.history.Event.Changes;
+import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Given;
+import dev.meander.check.history.Promise;
+import dev.meander.check.history.Subscription;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DoctoredFeedsTest {
+    private final Story story = new Story();
+    private final Subscription feed = new Subscription(1, List.of("bikes"), null, 0, 0, 1, true);
+    private final Map<Character, Given> changes = Map.of(
+            's', put(story.write("still", HERE, ok(0, 1), 1)),
+            'a', put(story.write("b", HERE, ok(4, 5), 2)),
+            'b', put(story.write("b", FAR, ok(6, 7), 3)),
+            'd', new Given("delete", story.write("b", null, ok(8, 9), 4).item(), 4, null),
+            'e', new Given("expire", "bikes/b", 4, null),
+            'x', put(Story.copy("bikes/b", FAR, "made up", 5)),
+            'D', new Given("drop", "bikes", 0, null));
+
+    @Test
+    void everyChangeInOrderHolds() {
+        give("sabd");
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abd", "sbd", "sad", "sab", "sbad", "saabd", "sabe", "sabdx", "sabdD"})
+    void aGapARepeatAnotherOrderOrAChangeThatNobodyMadeDoesNot(String given) {
+        give(given);
+        assertThat(story.broken()).containsExactly(Promise.FEED);
+    }
+
+    @Test
+    void norDoesACursorThatExpiresWithoutARecovery() {
+        give("sabd");
+        story.events.add(new Changes(feed, Story.ended(12, 13, Event.CURSOR_EXPIRED), List.of(), "", false));
+        assertThat(story.broken()).containsExactly(Promise.FEED);
+    }
+
+    private void give(String letters) {
+        List<Given> given =
+                letters.chars().mapToObj(letter -> changes.get((char) letter)).toList();
+        story.events.add(new Changes(feed, ok(2, 3), List.of(), "c", true));
+        story.events.add(new Changes(feed, ok(10, 11), given, "c", false));
+    }
+
+    private static Given put(Copy copy) {
+        return new Given("put", copy.item(), copy.version(), copy);
+    }
+}
