@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
 final class FeedCommand implements Callable<Integer> {
     private static final String LAYER = "bench-feed-probes";
     private static final int PROBES = 100;
+    private static final int ONE_FAR_MOVE_IN = 20;
 
     @Mixin
     private ClientsOptions target = new ClientsOptions();
@@ -125,13 +126,19 @@ final class FeedCommand implements Callable<Integer> {
     private void moveProbes(MeanderClient client) {
         World world = data.world();
         RandomGenerator random = new SplittableRandom(world.seed());
+        Position[] places = new Position[PROBES];
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         long start = System.nanoTime();
         for (long i = 0; i < rate * (warmup + duration); i++) {
             LockSupport.parkNanos(start + (long) (i * 1e9 / rate) - System.nanoTime());
             String id = Long.toString(i % PROBES);
             boolean timed = i >= rate * warmup;
-            Position to = world.position(random.nextLong(world.items()));
+            // A move between ranges is given before its departure, and so before its acknowledgement. Those are few.
+            int probe = (int) (i % PROBES);
+            places[probe] = i < PROBES || random.nextInt(ONE_FAR_MOVE_IN) == 0
+                    ? world.position(random.nextLong(world.items()))
+                    : World.offset(places[probe], random.nextDouble(-20, 20), random.nextDouble(-20, 20));
+            Position to = places[probe];
             writes.add(client.async()
                     .write(Write.put(LAYER, id, to.lat(), to.lon(), world.value(i))
                             .unfolded())

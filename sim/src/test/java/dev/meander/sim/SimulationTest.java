@@ -19,6 +19,7 @@ class SimulationTest {
     private static final List<String> RARE_PATHS = List.of(
             "calls_relayed",
             "changes_resumed",
+            "check.changes-owed",
             "check.items-owed",
             "check.routing",
             "disk.given-up",

@@ -18,7 +18,7 @@ public final class HistoryService {
     /** Each holds a page in memory. Others wait their turn. */
     private static final int MAX_SCANS = 8;
 
-    private static final int MAX_READS = 4096;
+    private static final int MAX_READS = 2048;
 
     /** Of the requests of all those. */
     private static final int MAX_REQUEST_BYTES = 16 << 20;
@@ -28,10 +28,16 @@ public final class HistoryService {
 
     private static final long RETRY_NANOS = 500_000;
 
+    /** Attempts are so far apart, but for a burst. Many feeds then get larger pages, and leave the loop to the writes. */
+    private static final long TURN_NANOS = 200_000;
+
+    private static final int BURST_TURNS = 32;
+
     private final Services services;
     private final Replicas replicas;
     private final Waiters waiters;
     private final ArrayDeque<Read> queued = new ArrayDeque<>();
+    private long nextTurnNanos;
     private int scans;
     private int reads;
     private long requestBytes;
@@ -54,7 +60,7 @@ public final class HistoryService {
         } else {
             reads++;
             requestBytes += request.getSerializedSize();
-            new Read(request, reply).attempt();
+            new Read(request, reply).awaitTurn();
         }
     }
 
@@ -89,6 +95,16 @@ public final class HistoryService {
             this.caller = caller;
         }
 
+        void awaitTurn() {
+            long now = services.loop().nanos();
+            nextTurnNanos = Math.max(nextTurnNanos, now - BURST_TURNS * TURN_NANOS) + TURN_NANOS;
+            if (nextTurnNanos <= now) {
+                attempt();
+            } else {
+                services.loop().schedule(nextTurnNanos - now, this::attempt);
+            }
+        }
+
         void attempt() {
             if (scans >= MAX_SCANS) {
                 queued.add(this);
@@ -106,7 +122,7 @@ public final class HistoryService {
                 services.loop()
                         .schedule(
                                 Math.clamp(Math.max(ahead, waited / 8), RETRY_NANOS, PATIENCE_NANOS / 8),
-                                this::attempt);
+                                this::awaitTurn);
                 return;
             }
             scans++;

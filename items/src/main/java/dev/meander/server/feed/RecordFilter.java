@@ -10,6 +10,9 @@ import dev.meander.server.range.history.Block;
 import dev.meander.server.range.history.HistoryLog;
 import dev.meander.wire.HistoryRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 
 /** Which records a request wants, among those of some keys. */
 final class RecordFilter {
@@ -34,6 +37,17 @@ final class RecordFilter {
         return log.blocksAfter(request.getAfter()).stream()
                 .filter(block -> !keys.isEmpty() && block.mayHold(layerBits, maxVersion))
                 .toList();
+    }
+
+    /** Looks only at the records of its layers' bits that lie between its first key and its last. It must have keys. */
+    Optional<HistoryRecord> findAny(Map<Long, NavigableMap<Key, HistoryRecord>> byLayerBit) {
+        Key first = Wire.span(request.getSpansList().getFirst()).start();
+        Key end = Wire.span(request.getSpansList().getLast()).end();
+        return byLayerBit.entrySet().stream()
+                .filter(layer -> (layer.getKey() & layerBits) != 0)
+                .flatMap(layer -> layer.getValue().subMap(first, end).values().stream())
+                .filter(this::wants)
+                .findFirst();
     }
 
     boolean wants(HistoryRecord record) {

@@ -1,6 +1,7 @@
 package dev.meander.server.feed;
 
 import com.google.common.collect.Lists;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
@@ -15,6 +16,8 @@ import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -22,7 +25,10 @@ import java.util.function.Consumer;
  * does no harm.
  */
 final class Waiters {
-    private static final int MAX_WAITERS = 4096;
+    private static final int MAX_WAITERS = 2048;
+
+    /** For each waiter, between two looks at the new records. So looking takes about a hundredth of the loop. */
+    private static final long REST_NANOS = 10_000;
 
     /** Of all their requests together. */
     private static final int MAX_BYTES = 16 << 20;
@@ -90,7 +96,7 @@ final class Waiters {
 
     private void listen() {
         seen = replicas.history.end();
-        replicas.history.afterNextRecord(this::recorded);
+        replicas.history.afterNextRecord(() -> loop.schedule(REST_NANOS * byId.size(), this::recorded));
     }
 
     private void recorded() {
@@ -99,15 +105,18 @@ final class Waiters {
         }
         List<HistoryRecord> records = replicas.history.recordsFrom(seen);
         listen();
+        if (records == null || !records.stream().allMatch(HistoryRecord::isOfItem)) {
+            List.copyOf(byId.values()).forEach(waiter -> answer(waiter, 0));
+            return;
+        }
+        Map<Long, NavigableMap<Key, HistoryRecord>> byLayerBit = new TreeMap<>();
+        for (HistoryRecord record : records) {
+            byLayerBit
+                    .computeIfAbsent(record.layerBits(), _ -> new TreeMap<>())
+                    .merge(record.key(), record, (one, other) -> one.kind() == HistoryRecord.Kind.DEPART ? other : one);
+        }
         for (Waiter waiter : List.copyOf(byId.values())) {
-            if (records == null) {
-                answer(waiter, 0);
-            } else {
-                records.stream()
-                        .filter(waiter.filter::wants)
-                        .findFirst()
-                        .ifPresent(record -> answer(waiter, record.time()));
-            }
+            waiter.filter.findAny(byLayerBit).ifPresent(record -> answer(waiter, record.time()));
         }
     }
 

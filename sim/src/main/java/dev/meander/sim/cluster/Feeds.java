@@ -70,8 +70,11 @@ public final class Feeds {
         }
     }
 
+    /** A drop that began before an upgrade leaves a break too. */
     private boolean mayHaveLostHistory() {
         return cluster.settings.nanos(Setting.HISTORY_RETENTION_MS) < world.now()
+                || (world.counts().containsKey("upgrade.switched")
+                        && cluster.history.names().contains(new Name("fair0", "f0")))
                 || Stream.of("recovery.runs", "disk.restored").anyMatch(world.counts()::containsKey)
                 || cluster.map().servers().stream().anyMatch(server -> server.getState() != Server.State.ACTIVE);
     }

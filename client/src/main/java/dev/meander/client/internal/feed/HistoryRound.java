@@ -284,7 +284,7 @@ final class HistoryRound extends Operation {
         records.sort(HistoryRecord.ORDER);
         if (records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
             fail(FeedCursor.expired(
-                    "the history has a gap since, from a recovery or from a time in which no feed read it"));
+                    "the history has a gap since, as from a recovery, or a time in which no feed read it"));
             return;
         }
         end();

@@ -3,6 +3,7 @@ package dev.meander.server.range.history;
 import com.google.common.primitives.Longs;
 import dev.meander.protocol.Ids;
 import dev.meander.server.base.Services;
+import dev.meander.server.config.Setting;
 import dev.meander.storage.Changes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,19 +18,22 @@ public final class ClockCeilings {
     static final long RECORD = 100;
 
     /** A restart that takes less makes the cluster's clock jump by the rest, and a slower checkpoint stalls feeds. */
-    private static final long LEAD_NANOS = 4_000_000_000L;
+    private static final long MIN_LEAD_NANOS = 4_000_000_000L;
 
-    private static final long RENEW_NANOS = 1_000_000_000L;
+    private static final int MIN_LEAD_TICKS = 40;
 
     private record Told(long ceiling, long heardNanos) {}
 
     private final Services services;
     private final Map<Long, Told> peers = new HashMap<>();
+    private final long leadNanos;
     private long durable;
     private boolean saving;
 
     public ClockCeilings(Services services, Map<Long, byte[]> saved) {
         this.services = services;
+        this.leadNanos =
+                Math.max(MIN_LEAD_NANOS, MIN_LEAD_TICKS * services.settings().nanos(Setting.TICK_MS));
         this.durable = Longs.fromByteArray(saved.getOrDefault(RECORD, new byte[Long.BYTES]));
         services.calls().causalClock().observe(durable);
     }
@@ -60,12 +64,12 @@ public final class ClockCeilings {
     }
 
     public boolean isDue() {
-        return !saving && durable - services.calls().causalClock().now() < LEAD_NANOS - RENEW_NANOS;
+        return !saving && durable - services.calls().causalClock().now() < leadNanos * 3 / 4;
     }
 
     /** Gives what is to run once the changes are durable. */
     public Runnable raise(Changes changes) {
-        long next = services.calls().causalClock().now() + LEAD_NANOS;
+        long next = services.calls().causalClock().now() + leadNanos;
         changes.putRecord(RECORD, Longs.toByteArray(next));
         saving = true;
         return () -> {

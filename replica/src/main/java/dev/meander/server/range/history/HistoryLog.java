@@ -200,7 +200,9 @@ public final class HistoryLog implements RangeHistory.Log {
             cached.remove().evict();
         }
         long first = blocks.getFirst().offset;
-        long room = disk.hasRoom() || disk.awaitsRoom() ? maxBytes : bytes() - bytes() / BLOCKS_PER_RETENTION;
+        long room = disk.hasRoom() || disk.awaitsRoom()
+                ? maxBytes
+                : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
         while (blocks.size() > 1
                 && blocks.getFirst().isSaved()
                 && (bytes() > room || now - blocks.getFirst().savedMillis > retentionMillis)) {
