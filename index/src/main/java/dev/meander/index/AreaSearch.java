@@ -118,16 +118,17 @@ final class AreaSearch {
         int to = straddles ? branch.rank(stop) : branch.size;
         long met = 0;
         for (int slot = from; slot < to; slot++) {
-            met |= (inside || !sieve.misses(branch.boxes, slot)) && !selection.hasPassed(branch, slot) ? 1L << slot : 0;
+            met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
         }
+        met = selection.notPassed(branch, met);
         long held = inside ? met : 0;
         for (long rest = met & ~held; rest != 0; rest &= rest - 1) {
             held |= sieve.holds(branch.boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
         }
         // A block that is taken whole is not read until it is copied.
-        Prefetch.children(branch, met, held, true);
+        Prefetch.nodes(branch.children, met, held, true);
         if (selection.hasFilter()) {
-            Prefetch.attributes(branch, met);
+            Prefetch.attributes(branch.children, met);
         }
         for (; met != 0; met &= met - 1) {
             int slot = Long.numberOfTrailingZeros(met);
@@ -158,7 +159,7 @@ final class AreaSearch {
         if (!inside && rows != 0) {
             rows = sieve.select(block, rows);
         }
-        rows = selection.select(branch, slot, rows);
+        rows = selection.select(layer, branch, slot, rows);
         if (rows != 0) {
             hits.add(layer, block, rows);
         }

@@ -52,11 +52,9 @@ final class Block extends Columns {
         return row + 1 + Long.numberOfTrailingZeros(~(repeats >>> row >>> 1));
     }
 
-    /** Of these rows, the first on each position. */
-    long firstOfEachPile(long rows) {
-        // A carry runs from each row through the repeats after it, and so flips them.
-        long followers = rows << 1 & repeats;
-        return rows & ~(followers | (((repeats + followers) ^ repeats) & repeats));
+    /** The row, and those next to it on the same position. */
+    long pileOf(int row) {
+        return first(pileEnd(row)) & -Long.highestOneBit(~repeats & first(row + 1));
     }
 
     boolean hasSameId(int row, Block other, int otherRow) {

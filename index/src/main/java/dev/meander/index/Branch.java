@@ -19,6 +19,9 @@ final class Branch extends Node {
     Node[] children;
     double[] boxes;
 
+    /** Whether its children are blocks, which it would cost a cache miss to ask them. */
+    boolean hasBlocks;
+
     /** Cell and hash of each child. */
     private long[] keys;
 
@@ -128,6 +131,7 @@ final class Branch extends Node {
         copy(this, slot, slot + 1, size - slot);
         size++;
         children[slot] = child;
+        hasBlocks = child instanceof Block;
         adopt(slot);
     }
 
@@ -315,6 +319,7 @@ final class Branch extends Node {
     /** Moves the other branch's children from {@code from} on, into room that is already there. */
     private void takeFrom(Branch other, int from) {
         copy(other, from, size, other.size - from);
+        hasBlocks = other.hasBlocks;
         for (int i = from; i < other.size; i++) {
             tally(other.children[i], 1);
             other.tally(other.children[i], -1);

@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each search makes its own: storing references in a long-lived array costs the collector more than a new one does.
  */
 final class Hits {
-    private static final int FIRST_CAPACITY = 24;
-    /** About as many blocks as lie on the rim of the largest nearest search. */
-    private static final int RECENT = 64;
+    private static final int FIRST_CAPACITY = 12;
 
     int size;
     Layer[] layers = new Layer[FIRST_CAPACITY];
@@ -42,31 +40,21 @@ final class Hits {
     }
 
     void add(Layer layer, Block block, long chosen) {
-        if (size > 0 && blocks[size - 1] == block) {
-            choose(size - 1, rows[size - 1] | chosen);
-            return;
+        if (size == 0 || blocks[size - 1] != block) {
+            append(layer, block);
         }
-        bytes += bytes(block, chosen);
+        choose(size - 1, rows[size - 1] | chosen);
+    }
+
+    /** Adds a hit that has no rows yet. */
+    void append(Layer layer, Block block) {
         if (size == rows.length) {
             layers = Arrays.copyOf(layers, 2 * size);
             blocks = Arrays.copyOf(blocks, 2 * size);
             rows = Arrays.copyOf(rows, 2 * size);
         }
         layers[size] = layer;
-        blocks[size] = block;
-        rows[size++] = chosen;
-    }
-
-    /** Adds rows in any order, to their block's hit if that is recent, and returns the number of the hit. */
-    int addRows(Layer layer, Block block, long chosen) {
-        for (int i = size - 1; i >= Math.max(0, size - RECENT); i--) {
-            if (blocks[i] == block) {
-                choose(i, rows[i] | chosen);
-                return i;
-            }
-        }
-        add(layer, block, chosen);
-        return size - 1;
+        blocks[size++] = block;
     }
 
     /** Keeps only names and positions. */
@@ -131,7 +119,9 @@ final class Hits {
     }
 
     private int bytes(Block block, long chosen) {
-        return block.packBytes(chosen, withValues) + (withAttributes ? block.attributePackBytes(chosen) : 0);
+        return chosen == 0
+                ? 0
+                : block.packBytes(chosen, withValues) + (withAttributes ? block.attributePackBytes(chosen) : 0);
     }
 
     void choose(int hit, long chosen) {

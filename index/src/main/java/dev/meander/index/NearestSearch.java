@@ -8,11 +8,11 @@ import dev.meander.geo.Vicinity;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The nearest N names, best first over the trees of all parts at once. A row is taken only when nothing unopened can
- * come before it, so the radius plays no part in the cost. Rows are measured exactly and put in order only near the Nth, or if a name may repeat, since its nearest copy must come first.
+ * The nearest N names, by branch and bound over the trees of all parts at once. Blocks are read nearest first, until
+ * none is left within the distance of the Nth row so far. So the radius plays no part in the cost.
  */
 final class NearestSearch {
     private static final double FIRST_HORIZON_METERS = 32;
@@ -25,13 +25,14 @@ final class NearestSearch {
     private final Selection selection;
     private final Collection<String> layerNames;
     private final int limit;
-    private final PriorityQueue<Pile> piles = new PriorityQueue<>();
+    private final Candidates candidates;
     private final Frontier frontier;
-    private final DistinctHits seen;
     private final SpanSet answered;
 
     /** The parts that it has met and could not open. */
     private final List<Span> absent = new ArrayList<>(0);
+    /** The first of those that may hold a row of the answer. */
+    private @Nullable Span blocker;
     /** Every part within this distance has been opened. */
     private double horizon = -1;
 
@@ -42,7 +43,7 @@ final class NearestSearch {
             Selection selection,
             Collection<String> layerNames,
             int limit,
-            Tournament scratch,
+            Scored scratch,
             Hits hits,
             SpanSet answered) {
         this.area = area;
@@ -50,8 +51,9 @@ final class NearestSearch {
         this.selection = selection;
         this.layerNames = layerNames;
         this.limit = limit;
-        this.seen = new DistinctHits(hits, limit);
-        this.frontier = new Frontier(circle, selection, limit, scratch, piles, seen);
+        Ruler ruler = new Ruler(circle);
+        this.candidates = new Candidates(circle, ruler, limit, hits, scratch);
+        this.frontier = new Frontier(ruler, selection, candidates);
         this.answered = answered;
     }
 
@@ -62,9 +64,8 @@ final class NearestSearch {
             return meters;
         }
         Vicinity reached = area.withRadius(Math.min(meters, circle.radiusMeters()));
-        Span blocker = null;
         for (Span keys : absent) {
-            if (!survey.mayHold(keys, reached)) {
+            if (!keys.equals(blocker) && !survey.mayHold(keys, reached)) {
                 answered.add(keys);
             } else if (blocker == null) {
                 blocker = keys;
@@ -79,24 +80,20 @@ final class NearestSearch {
     private double takeNearest(Survey survey) {
         openHome(survey);
         while (true) {
-            Pile nearest = piles.peek();
-            double exact = nearest == null ? Double.POSITIVE_INFINITY : nearest.distance;
-            double bound = frontier.bound();
-            if (exact > horizon && bound > horizon) {
-                if (horizon == circle.radiusMeters()) {
-                    return horizon;
+            int mostScore = Math.min(candidates.reachScore(), Ruler.mostScore(horizon));
+            if (frontier.leastScore() > mostScore) {
+                candidates.trim();
+                if (candidates.reachMeters() <= horizon) {
+                    candidates.finish();
+                    return candidates.reachMeters();
                 }
                 widen(survey);
             } else if (selection.work() > MAX_WORK + limit) {
                 gaveUp = true;
-                return Math.min(exact, bound);
-            } else if (bound <= exact) {
-                frontier.expand(limit - seen.size(), Math.min(exact, horizon));
+                return Math.min(horizon, Ruler.meters(frontier.leastScore()));
             } else {
-                take(piles.remove());
-                if (seen.size() == limit) {
-                    return exact;
-                }
+                frontier.advance(mostScore);
+                candidates.trimIfMany();
             }
         }
     }
@@ -118,15 +115,17 @@ final class NearestSearch {
 
     /** Steps out about as far as the rows so far suggest, since each part asked for may have to be loaded. */
     private void widen(Survey survey) {
-        if (!absent.isEmpty() && isBlocked(survey)) {
+        blocker = absent.isEmpty() ? null : blockerWithinHorizon(survey);
+        if (blocker != null) {
             // The answer needs the disk. The parts that are open may yet give a radius beyond which nothing need be
             // read.
             horizon = circle.radiusMeters();
             return;
         }
-        double step = Math.clamp(Math.sqrt(limit / (seen.size() + 1.0)), 1.5, 4);
+        int found = candidates.countUpTo(Ruler.mostScore(horizon));
+        double step = Math.clamp(Math.sqrt(limit / (found + 1.0)), 1.5, 4);
         double start = Math.max(0, selection.afterMeters);
-        horizon = Math.min(circle.radiusMeters(), start + Math.max(FIRST_HORIZON_METERS, step * (horizon - start)));
+        horizon = Math.min(candidates.reachMeters(), start + Math.max(FIRST_HORIZON_METERS, step * (horizon - start)));
         for (Span covered : area.withRadius(horizon).covering()) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
                 open(part);
@@ -134,9 +133,12 @@ final class NearestSearch {
         }
     }
 
-    private boolean isBlocked(Survey survey) {
+    private @Nullable Span blockerWithinHorizon(Survey survey) {
         Vicinity reached = area.withRadius(Math.max(0, horizon));
-        return absent.stream().anyMatch(keys -> survey.mayHold(keys, reached));
+        return absent.stream()
+                .filter(keys -> survey.mayHold(keys, reached))
+                .findFirst()
+                .orElse(null);
     }
 
     private void open(Ground.Part part) {
@@ -145,28 +147,9 @@ final class NearestSearch {
             absent.add(part.span());
             return;
         }
-        if (!answered.isEmpty() || index.mayRepeat()) {
-            seen.expectRepeats();
-        }
         answered.add(part.span());
         for (Layer layer : index.layers(layerNames)) {
-            frontier.add(new Source(layer, part.span()));
-        }
-    }
-
-    private void take(Pile pile) {
-        if (pile.node instanceof Branch branch) {
-            requeue(pile.open(branch, selection));
-        } else if (selection.isAfterBookmark(pile.source.layer(), (Block) pile.node, pile.at(), pile.distance)) {
-            seen.add(pile.source.layer(), (Block) pile.node, pile.at());
-        }
-        pile.advance();
-        requeue(pile);
-    }
-
-    private void requeue(Pile pile) {
-        if (!pile.isEmpty()) {
-            piles.add(pile);
+            frontier.add(new Source(index, layer, part.span()));
         }
     }
 }

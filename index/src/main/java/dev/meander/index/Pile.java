@@ -2,89 +2,56 @@ package dev.meander.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.geo.Key;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Entries of a node whose rows are all on one position, often just one row. It stands for its first
- * entry, so a pile of any size takes one place in a queue and is read only as far as it is needed.
- */
+/** Rows of one hit that are all on one position, often just one row. It compares as its first row does. */
 final class Pile implements Comparable<Pile> {
-    final Source source;
-    final Node node;
-    final double distance;
+    final int hit;
+    final long rows;
+    final int score;
+    final double meters;
 
-    /** Whether its entries may hold keys outside the source's span. */
-    private final boolean straddles;
+    private final Hits hits;
+    private @Nullable Key key;
 
-    /** Those that are left, as a set of bits. */
-    private long entries;
-
-    private int at;
-    /** Of the first entry; negative until it is needed. */
-    private long hash = -1;
-
-    Pile(Source source, Node node, long entries, boolean straddles, double distance) {
-        this.source = source;
-        this.node = node;
-        this.entries = entries;
-        this.at = Long.numberOfTrailingZeros(entries);
-        this.straddles = straddles;
-        this.distance = distance;
+    Pile(Hits hits, int hit, long rows, int score, double meters) {
+        this.hits = hits;
+        this.hit = hit;
+        this.rows = rows;
+        this.score = score;
+        this.meters = meters;
     }
 
-    int at() {
-        return at;
+    /** Some of its rows. */
+    Pile only(long some) {
+        return some == rows ? this : new Pile(hits, hit, some, score, meters);
     }
 
-    boolean isEmpty() {
-        return entries == 0;
-    }
-
-    void advance() {
-        entries &= entries - 1;
-        at = Long.numberOfTrailingZeros(entries);
-        hash = -1;
-    }
-
-    /** The entries of the first child that may count. */
-    Pile open(Branch branch, Selection selection) {
-        Node child = branch.children[at];
-        long rest = selection.rulesOut(branch, at) ? 0 : straddles ? source.entries(child) : RowSets.first(child.size);
-        return new Pile(
-                source,
-                child,
-                child instanceof Block && rest != 0 ? selection.select(branch, at, rest) : rest,
-                straddles,
-                distance);
+    /** Dear, so to be asked only when distances tie. */
+    Key key() {
+        if (key == null) {
+            key = hits.blocks[hit].key(row());
+        }
+        return key;
     }
 
     /** By distance, then key, then layer and id: the order of the answer. */
     @Override
     public int compareTo(Pile other) {
-        if (distance != other.distance) {
-            return distance < other.distance ? -1 : 1;
+        if (meters != other.meters) {
+            return meters < other.meters ? -1 : 1;
         }
-        int order = Long.compare(node.cell(at), other.node.cell(other.at));
+        int order = key().compareTo(other.key());
         if (order == 0) {
-            order = Long.compare(hash(), other.hash());
+            order = Arrays.compareUnsigned(
+                    hits.layers[hit].name.getBytes(UTF_8), hits.layers[other.hit].name.getBytes(UTF_8));
         }
-        return order != 0 ? order : compareOnOneKey(other);
+        return order != 0 ? order : hits.blocks[hit].compareId(row(), hits.blocks[other.hit], other.row());
     }
 
-    /** Branches come first, since any of their rows may have the earliest name. */
-    private int compareOnOneKey(Pile other) {
-        if (!(node instanceof Block block && other.node instanceof Block otherBlock)) {
-            return Boolean.compare(node instanceof Block, other.node instanceof Block);
-        }
-        int order = Arrays.compareUnsigned(
-                source.layer().name.getBytes(UTF_8), other.source.layer().name.getBytes(UTF_8));
-        return order != 0 ? order : block.compareId(at, otherBlock, other.at);
-    }
-
-    private long hash() {
-        if (hash < 0) {
-            hash = node.hash(at);
-        }
-        return hash;
+    private int row() {
+        return Long.numberOfTrailingZeros(rows);
     }
 }

@@ -35,26 +35,26 @@ final class Prefetch {
     }
 
     /**
-     * What a search reads of these children: first the objects, then the heads of their arrays, then the rest.
+     * What a search reads of these nodes: first the objects, then the heads of their arrays, then the rest.
      *
-     * @param unread children of which, if they are blocks, only the objects are wanted
+     * @param unread those of which, if they are blocks, only the objects are wanted
      */
-    static void children(Branch branch, long slots, long unread, boolean withIds) {
+    static void nodes(Node[] nodes, long slots, long unread, boolean withIds) {
         int sum = 0;
         long read = slots;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
-            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child.size;
             read &= child instanceof Block ? ~unread : -1L;
         }
         for (long rest = read; rest != 0; rest &= rest - 1) {
-            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
                     ? block.data.length + block.data[block.packingAt()]
                     : ((Branch) child).boxes.length + ((Branch) child).children.length;
         }
         for (long rest = read; rest != 0; rest &= rest - 1) {
-            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
                     ? lines(
                             block.data,
@@ -65,38 +65,43 @@ final class Prefetch {
         keep(sum);
     }
 
-    /** What a filter reads of these children, whose objects have been fetched. */
-    static void attributes(Branch branch, long slots) {
+    /** What a search reads of a branch. */
+    static void branch(Branch branch) {
+        keep(lines(branch.boxes, Boxes.WIDTH * branch.size) + branch.children.length);
+    }
+
+    /** What a filter reads of these nodes, whose objects have been fetched. */
+    static void attributes(Node[] nodes, long slots) {
         int sum = 0;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
-            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
             long[] words = child instanceof Block block ? block.sketch : child.summary;
             sum += words == null ? 0 : words.length;
         }
         for (long rest = slots; rest != 0; rest &= rest - 1) {
-            Node child = branch.children[Long.numberOfTrailingZeros(rest)];
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block && block.sketch != null ? lines(block.sketch, block.sketch.length) : 0;
         }
         keep(sum);
     }
 
-    /** The positions of these rows of each of a branch's blocks, whose objects have been fetched. */
-    static void positions(Branch branch, long[] rows) {
+    /** The positions of these rows of each of the first so many blocks, whose objects have been fetched. */
+    static void positions(Node[] nodes, long[] rows, int count) {
         long slots = 0;
-        for (int slot = 0; slot < rows.length; slot++) {
+        for (int slot = 0; slot < count; slot++) {
             slots |= (rows[slot] | -rows[slot]) >>> 63 << slot;
         }
         int sum = 0;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             int slot = Long.numberOfTrailingZeros(rest);
-            Block block = (Block) branch.children[slot];
+            Block block = (Block) nodes[slot];
             sum += block.data[block.packingAt()]
                     + block.data[block.headerAt(Long.numberOfTrailingZeros(rows[slot]) + 1) - 1]
                     + block.data[block.headerAt(Long.SIZE - Long.numberOfLeadingZeros(rows[slot])) - 1];
         }
         for (long rest = slots; rest != 0; rest &= rest - 1) {
             int slot = Long.numberOfTrailingZeros(rest);
-            Block block = (Block) branch.children[slot];
+            Block block = (Block) nodes[slot];
             sum += Long.bitCount(rows[slot]) > 2 ? lines(block.data, block.headerAt(0), block.headerAt(block.size)) : 0;
         }
         keep(sum);

@@ -18,7 +18,7 @@ public final class Searcher {
     /** A nearest search cannot stop halfway, so past this size it leaves out values and attributes. */
     public static final int MAX_NEAREST_BYTES = 8 << 20;
 
-    private final Tournament tournament = new Tournament();
+    private final Scored scratch = new Scored(0);
     private final RowWriter writer = new RowWriter();
 
     /**
@@ -43,7 +43,7 @@ public final class Searcher {
             }
         } else {
             NearestSearch search =
-                    new NearestSearch(vicinity(request, area), selection, layers, limit, tournament, hits, answered);
+                    new NearestSearch(vicinity(request, area), selection, layers, limit, scratch, hits, answered);
             radius = search.run(new Survey(ground));
             if (search.gaveUp()) {
                 reply.setGaveUpAtM(radius);

@@ -1,17 +1,10 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import dev.meander.geo.Area;
-import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
-import dev.meander.geo.Key;
-import dev.meander.geo.Span;
 import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
-import dev.meander.protocol.ItemName;
 import dev.meander.wire.QueryRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -23,28 +16,20 @@ final class Selection {
     private final Filter filter;
     private final @Nullable RowFilter rowFilter;
     private final @Nullable Sieve shape;
-    private final @Nullable Bookmark after;
+    private final @Nullable EarlierPages passed;
 
     /** The bookmark's distance, or a negative one. */
     final double afterMeters;
 
-    /** All that is nearer than the bookmark. */
-    private final @Nullable Sieve passed;
-
     private int work;
 
-    /**
-     * @param shape null if the search tests positions itself
-     * @param centre what the bookmark's distance is measured from
-     */
-    private Selection(Filter filter, @Nullable Area shape, @Nullable Bookmark after, @Nullable Circle centre) {
+    /** @param shape null if the search tests positions itself */
+    private Selection(Filter filter, @Nullable Area shape, @Nullable EarlierPages passed) {
         this.filter = filter;
         this.rowFilter = filter.isEmpty() ? null : new RowFilter(filter);
         this.shape = shape == null ? null : Sieve.of(shape);
-        this.after = after;
-        this.afterMeters = after == null || centre == null ? -1 : after.distanceMeters(centre);
-        this.passed =
-                centre != null && afterMeters > 0 ? Sieve.of(centre.withRadius(Math.nextDown(afterMeters))) : null;
+        this.passed = passed;
+        this.afterMeters = passed == null ? -1 : passed.meters;
     }
 
     /** A search with a limit leaves its shape to this. */
@@ -52,8 +37,9 @@ final class Selection {
         return new Selection(
                 Filter.of(request.getWhere()),
                 request.getLimit() != 0 && area instanceof ClippedCircle clipped ? clipped.shape() : null,
-                request.getAfter().isEmpty() ? null : Bookmark.of(request.getAfter()),
-                area instanceof Vicinity near ? near.circle() : null);
+                area instanceof Vicinity near && !request.getAfter().isEmpty()
+                        ? new EarlierPages(near.circle(), Bookmark.of(request.getAfter()), request.getLimit() != 0)
+                        : null);
     }
 
     boolean hasFilter() {
@@ -65,29 +51,30 @@ final class Selection {
         return work;
     }
 
-    /** True if all of the child was on earlier pages. Reads only the branch. */
-    boolean hasPassed(Branch branch, int slot) {
-        return passed != null && passed.holds(branch.boxes, slot);
+    /** Those of these children that may have rows that were not on earlier pages. Reads only the branch. */
+    long notPassed(Branch branch, long slots) {
+        return passed == null ? slots : passed.childrenLeft(branch, slots);
     }
 
-    /** Fetches what {@link #select} and a nearest search will read of these children. */
-    void prefetch(Branch branch, long slots) {
-        if (rowFilter == null || !(branch.children[0] instanceof Block)) {
-            Prefetch.children(branch, slots, 0, false);
-            if (rowFilter != null) {
-                Prefetch.attributes(branch, slots);
-            }
+    /** Keeps those rows of the first so many blocks that match the filter, and fetches their positions. */
+    void match(Node[] blocks, long[] rows, int count) {
+        if (rowFilter == null) {
+            Prefetch.nodes(blocks, RowSets.first(count), 0, false);
             return;
         }
-        Prefetch.children(branch, slots, slots, false);
-        Prefetch.attributes(branch, slots);
-        long[] matching = new long[branch.size];
-        for (long rest = slots; rest != 0; rest &= rest - 1) {
-            int slot = Long.numberOfTrailingZeros(rest);
-            Block block = (Block) branch.children[slot];
-            matching[slot] = rowFilter.select(block, RowSets.first(block.size));
+        Prefetch.attributes(blocks, RowSets.first(count));
+        for (int i = 0; i < count; i++) {
+            rows[i] = match((Block) blocks[i], rows[i]);
         }
-        Prefetch.positions(branch, matching);
+        Prefetch.positions(blocks, rows, count);
+    }
+
+    private long match(Block block, long rows) {
+        if (rowFilter == null) {
+            return rows;
+        }
+        work += Block.FILTER_WORK;
+        return rowFilter.select(block, rows);
     }
 
     /** True only if no row of the child counts. */
@@ -97,41 +84,27 @@ final class Selection {
         }
         work++;
         // A block's sketch tells more than its summary, and about as quickly.
-        return (branch.children[slot] instanceof Branch child && !child.mayMatch(filter))
+        return (!branch.hasBlocks && !branch.children[slot].mayMatch(filter))
                 || (shape != null && shape.misses(branch.boxes, slot));
     }
 
-    /** Those of the candidate rows of the branch's block that count, but for ties with the bookmark. */
-    long select(Branch branch, int slot, long candidates) {
+    /** Those of the candidate rows of the branch's block that count. */
+    long select(Layer layer, Branch branch, int slot, long candidates) {
+        return selectMatching(layer, branch, slot, match((Block) branch.children[slot], candidates));
+    }
+
+    /** As {@link #select}, for rows that are known to match the filter. */
+    long selectMatching(Layer layer, Branch branch, int slot, long candidates) {
         Block block = (Block) branch.children[slot];
         long rows = candidates;
-        if (rowFilter != null) {
-            rows = rowFilter.select(block, rows);
-            work += Block.FILTER_WORK;
-        }
         if (passed != null && rows != 0) {
             work += passed.work();
-            rows &= ~passed.select(block, rows);
+            rows = passed.rowsLeft(layer, block, rows);
         }
         if (shape != null && rows != 0 && !shape.holds(branch.boxes, slot)) {
             work += shape.work();
             rows = shape.select(block, rows);
         }
         return rows;
-    }
-
-    /** Of a pile at the bookmark's own distance, only the keys from the bookmark's on are left. */
-    Source fromBookmark(Source source) {
-        return new Source(
-                source.layer(),
-                source.span().intersect(new Span(requireNonNull(after).key(), Key.END)));
-    }
-
-    /** The last word on a row that has been selected. */
-    boolean isAfterBookmark(Layer layer, Block block, int row, double meters) {
-        return after == null
-                || meters > afterMeters
-                || (meters == afterMeters
-                        && after.precedesTied(block.key(row), ItemName.of(layer.name.getBytes(UTF_8), block.id(row))));
     }
 }

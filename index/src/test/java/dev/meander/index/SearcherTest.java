@@ -131,6 +131,41 @@ class SearcherTest {
         assertThat(gaveUp).isLessThan(SEEDS);
     }
 
+    /** Piles of thousands at equal distances, a ring, and a smear that is finer than any estimate, in several ranges. */
+    @Test
+    void pagesThroughTiesGiveEachItemOnceAndInOrder() {
+        for (Position centre : List.of(new Position(0, 0), new Position(48, 179.75), new Position(-90, 3))) {
+            Circle circle = new Circle(centre.lat(), centre.lon(), 1e6);
+            List<Item> all =
+                    IntStream.range(0, 15_000).mapToObj(i -> tied(centre, i)).toList();
+            Ranges ranges = new Ranges();
+            all.forEach(ranges::put);
+            ranges.at(Key.FIRST).quantiles(7).forEach(ranges::split);
+            List<Item> expected = all.stream().sorted(nearestFirst(circle)).toList();
+            QueryRequest.Builder request = QueryRequest.newBuilder();
+            for (int from = 0, page = 0; from < all.size(); page++) {
+                int to = Math.min(all.size(), from + new int[] {1, 20, 64, 65, 700}[page % 5]);
+                QueryReply.Builder reply = QueryReply.newBuilder();
+                searcher.search(request.setLimit(to - from).build(), circle, ranges.ground(ALL), reply);
+                assertEquals(new HashSet<>(expected.subList(from, to)), new HashSet<>(items(reply)), "from " + from);
+                Item last = expected.get(to - 1);
+                request.setAfter(new Bookmark(last.lat(), last.lon(), last.name()).toWire());
+                from = to;
+            }
+        }
+    }
+
+    private static Item tied(Position centre, int i) {
+        double north = new double[] {0, 0.5, 0.5, 0.01 * Math.abs(Degrees.sin(i)), 0.3 + i * 1e-14}[i % 5];
+        double east = new double[] {0, 0.5, -0.5, 0.01 * Degrees.cos(i), 0}[i % 5];
+        return Item.of("l" + i % 3, "id" + i, centre.lat() + north, Math.IEEEremainder(centre.lon() + east, 360), 1, 0);
+    }
+
+    private static Comparator<Item> nearestFirst(Circle circle) {
+        return Comparator.comparingDouble((Item item) -> circle.distanceMeters(item.lat(), item.lon()))
+                .thenComparing(Item::key);
+    }
+
     @Test
     void aFilterSkipsWhatCannotMatchAndGivesUpOnWhatItCannotSkip() {
         Ranges ranges = new Ranges();
@@ -276,9 +311,7 @@ class SearcherTest {
         int limit = 1 + world.random.nextInt(world.random.nextInt(5) == 0 ? 3000 : 60);
         QueryRequest.Builder request = request(world).setLimit(limit);
         List<Span> asked = spans(world);
-        Comparator<Item> order = Comparator.comparingDouble(
-                        (Item item) -> circle.distanceMeters(item.lat(), item.lon()))
-                .thenComparing(Item::key);
+        Comparator<Item> order = nearestFirst(circle);
         Item after = world.random.nextBoolean() ? world.someItem() : null;
         if (after != null) {
             request.setAfter(new Bookmark(after.lat(), after.lon(), after.name()).toWire());
