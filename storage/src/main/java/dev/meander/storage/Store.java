@@ -29,6 +29,8 @@ final class Store {
     /** Long enough for work that waits for space to have its turn. */
     private static final long THINNING_PAUSE_NANOS = 1_000_000_000L;
 
+    private static final long ROOMY_BYTES = 4 * Sweep.SLACK_BYTES;
+
     private record Merging(Merge merge, MergePace pace) {}
 
     private final RunFiles files;
@@ -259,7 +261,7 @@ final class Store {
         if (makingRoom || System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        if (sweep.isDue(runs, System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
+        if (sweep.isDue(runs, space.fits(ROOMY_BYTES), System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
             sweep.begun(System.nanoTime());

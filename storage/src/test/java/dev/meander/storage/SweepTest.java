@@ -37,7 +37,7 @@ class SweepTest {
                     int percent = 100;
                     do {
                         sweep.estimateLive(runs.bytes() * --percent / 100);
-                    } while (!sweep.isDue(runs, 0));
+                    } while (!sweep.isDue(runs, false, 0));
                     return percent;
                 })
                 .distinct()
@@ -52,11 +52,11 @@ class SweepTest {
         sweep.estimateLive(0);
         sweep.begun(0);
         sweep.swept(Merge.of(swept, 0, 1, Span.ALL, Run.SLICE), 1000);
-        assertThat(sweep.isDue(swept, 100 * MINUTE_NANOS)).isFalse();
+        assertThat(sweep.isDue(swept, false, 100 * MINUTE_NANOS)).isFalse();
 
         Runs changed = swept.inserting(1, run(0, 1));
-        assertThat(sweep.isDue(changed, MINUTE_NANOS / 10)).isFalse();
-        assertThat(sweep.isDue(changed, MINUTE_NANOS)).isTrue();
+        assertThat(sweep.isDue(changed, false, MINUTE_NANOS / 10)).isFalse();
+        assertThat(sweep.isDue(changed, false, MINUTE_NANOS)).isTrue();
     }
 
     @Test
@@ -66,11 +66,11 @@ class SweepTest {
 
         Runs grown = swept.inserting(1, run(0, 3000));
         sweep.estimateLive(grown.bytes());
-        assertThat(sweep.isDue(grown, 0)).isFalse();
+        assertThat(sweep.isDue(grown, false, 0)).isFalse();
 
         grown = grown.inserting(2, run(0, 1500));
         sweep.estimateLive(grown.bytes());
-        assertThat(sweep.isDue(grown, 0)).isTrue();
+        assertThat(sweep.isDue(grown, false, 0)).isTrue();
     }
 
     @Test
@@ -83,6 +83,23 @@ class SweepTest {
 
         sweep.estimateLive(runs.bytes());
         assertThat(sweep.isBehind(runs)).isFalse();
+    }
+
+    @Test
+    void aDiskWithRoomLetsMoreDeadRowsGatherAsFarAsTheSlackGoes() throws IOException {
+        Runs runs = new Runs(List.of(run(Run.SLICE, 1000), run(0, 600)));
+        long live = runs.list().getFirst().bytes();
+        Sweep ample = new Sweep(runs, 1000, 10 * live, new SplittableRandom(1), 0);
+        ample.estimateLive(live);
+        assertThat(ample.isDue(runs, false, 0)).isTrue();
+        assertThat(ample.isDue(runs, true, 0)).isFalse();
+
+        ample.estimateLive(live / 2);
+        assertThat(ample.isDue(runs, true, 0)).isTrue();
+
+        Sweep tight = new Sweep(runs, 1000, live / 2, new SplittableRandom(1), 0);
+        tight.estimateLive(live);
+        assertThat(tight.isDue(runs, true, 0)).isTrue();
     }
 
     private Run run(int level, int rows) throws IOException {
