@@ -45,7 +45,6 @@ import dev.meander.server.recovery.RecoveryService;
 import dev.meander.server.recovery.SetAside;
 import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
-import dev.meander.wire.EndImport;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
 import java.util.Collection;
@@ -302,9 +301,7 @@ public final class Node {
             case LOCATE -> locator.handle(message.getLocate(), reply);
             case WRITE -> writes.handle(message.getWrite(), reply);
             case INSERT -> inserts.handle(message.getInsert(), reply);
-            case END_IMPORT ->
-                reply.accept(Message.newBuilder()
-                        .setEndImport(EndImport.newBuilder().setReplicasLeft(replicas.endImport())));
+            case END_IMPORT -> reply.accept(inserts.endImport());
             case STEP -> steps.handle(message.getStep(), reply);
             case UPTIME ->
                 reply.accept(Message.newBuilder()

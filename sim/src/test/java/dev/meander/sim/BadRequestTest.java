@@ -8,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnknownFieldSet;
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.PackedItems;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -18,12 +22,14 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchRequest;
+import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireSpan;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +195,43 @@ class BadRequestTest {
         Message reply =
                 ask(Message.newBuilder().setWrite(WriteRequest.newBuilder().addWrites(write)));
         return reply.getWriteReply().getResults(0).getFailure().getCode();
+    }
+
+    @Test
+    void aBulkInsertWithAnyByteChangedOrCutOffIsRefusedOrSound() {
+        ByteBuffer packed = ByteBuffer.allocate(200);
+        PackedItems.put(
+                packed,
+                bike(0).stored(),
+                1,
+                2,
+                ByteString.copyFrom(Attributes.of(Map.of("n", 1.0), false)),
+                new byte[2]);
+        ByteString sound = ByteString.copyFrom(packed.flip());
+        assertThat(insert(sound.concat(sound)).getFailure().getCode()).isEqualTo(Failure.Code.INVALID);
+        int inserted = 0;
+        for (int at = 1; at < sound.size(); at++) {
+            assertThat(insert(sound.substring(0, at)).getFailure().getCode()).isEqualTo(Failure.Code.INVALID);
+            for (int flip : new int[] {1, 0x40, 0xFF}) {
+                byte[] changed = sound.toByteArray();
+                changed[at] ^= (byte) flip;
+                inserted += insert(ByteString.copyFrom(changed))
+                        .getInsertReply()
+                        .getReceipt()
+                        .getCount();
+            }
+        }
+        var found = stage.client.client.count(Search.circle(0, 0, 3e7));
+        stage.cluster.await("a count", 10, found::isDone);
+        assertThat(found.join()).isPositive().isEqualTo(inserted);
+    }
+
+    private Message insert(ByteString items) {
+        return ask(Message.newBuilder()
+                .setInsert(InsertRequest.newBuilder()
+                        .setItems(items)
+                        .setHome(Wire.of(bike(0).stored().homeKey()))
+                        .setId(stage.world.random().nextLong())));
     }
 
     private Message ask(Message.Builder request) {

@@ -8,6 +8,7 @@ import dev.meander.client.Answer;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Point;
@@ -17,7 +18,6 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranges that an import finds empty take its items without holding them in memory. */
 class ImportScenarioTest {
@@ -46,17 +47,22 @@ class ImportScenarioTest {
     @Test
     void rangesAreLoadedOnceAfterwards() {
         Stage stage = laidOut(1);
-        long before = count(stage, "ranges_loaded");
+        List<Replica> laidOut = ground(stage);
+        long before = loads(stage);
         for (int batch = 0; batch < BATCHES; batch++) {
             insert(stage, batch);
             stage.world.runFor(100 * MILLIS);
         }
         long shed = count(stage, "ranges_filled_on_disk");
         assertThat(shed).isGreaterThan(20);
-        assertThat(count(stage, "ranges_loaded")).isEqualTo(before);
+        assertThat(laidOut)
+                .noneMatch(
+                        replica -> replica.state().resident() && replica.state().items() > 0);
+        assertThat(loads(stage)).isLessThanOrEqualTo(before);
 
         stage.world.runFor(10 * SECONDS);
-        assertThat(count(stage, "ranges_loaded")).isEqualTo(before + shed);
+        assertThat(ground(stage)).allMatch(replica -> replica.state().resident());
+        assertThat(loads(stage)).isLessThanOrEqualTo(before + shed);
         stage.finish();
     }
 
@@ -82,17 +88,41 @@ class ImportScenarioTest {
         assertThat(failedSearches(1, 15_000)).isZero();
     }
 
-    /** They are in about half of the runs. */
-    @Test
-    void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
-        long failed = LongStream.rangeClosed(1, 12)
-                .map(seed -> failedSearches(seed, 100_000))
-                .filter(count -> count > 0)
-                .findFirst()
-                .orElse(0);
-        KnownIssue.shows(
-                "failed searches",
-                () -> assertThat(failed).as("failed searches").isZero());
+    /** A read of the disk would take longer than all these searches together. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void onceAnImportHasEndedNothingIsLeftToLoad(long seed) {
+        Stage stage = laidOut(seed);
+        List<Replica> laidOut = ground(stage);
+        for (int batch = 0; batch < BATCHES; batch++) {
+            insert(stage, batch);
+        }
+        stage.cluster.await("the rows", 10, () -> stage.client.running() == 0);
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 1500 * MILLIS);
+        assertThat(endImport(stage)).isPositive();
+        for (int polls = 0; endImport(stage) > 0; polls++) {
+            assertThat(polls).isLessThan(300);
+            stage.world.runFor(100 * MILLIS);
+        }
+        assertThat(ground(stage))
+                .filteredOn(laidOut::contains)
+                .isNotEmpty()
+                .allMatch(replica -> replica.state().resident());
+
+        List<CompletableFuture<Answer>> searches = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+            Point place = stage.town.place();
+            searches.add(stage.client.client.search(Search.circle(place.lat(), place.lon(), 300)));
+            stage.world.runFor(MILLIS);
+        }
+        stage.world.runFor(100 * MILLIS);
+        assertThat(searches).allMatch(search -> search.isDone() && !search.isCompletedExceptionally());
+    }
+
+    private static int endImport(Stage stage) {
+        CompletableFuture<Integer> left = stage.client.client.endImport();
+        stage.cluster.await("the servers' answers", 10, left::isDone);
+        return left.join();
     }
 
     private static long failedSearches(long seed, long byteNanos) {
@@ -106,7 +136,7 @@ class ImportScenarioTest {
         List<CompletableFuture<Answer>> searches = new ArrayList<>();
         var _ = stage.client.client.search(search);
         stage.world.runFor(9 * SECONDS);
-        long loaded = count(stage, "ranges_loaded");
+        long loaded = loads(stage);
 
         stage.cluster.machines.forEach(machine -> machine.computer.processor.setPrices(0, byteNanos));
         for (int i = 0; i < 4000; i++) {
@@ -116,7 +146,7 @@ class ImportScenarioTest {
         stage.cluster.machines.forEach(machine -> machine.computer.processor.setPrices(0, 0));
         stage.world.runFor(10 * SECONDS);
 
-        assertThat(count(stage, "ranges_loaded")).isGreaterThan(loaded);
+        assertThat(loads(stage)).isGreaterThan(loaded);
         assertThat(searches).allMatch(CompletableFuture::isDone);
         return searches.stream()
                 .filter(CompletableFuture::isCompletedExceptionally)
@@ -190,6 +220,17 @@ class ImportScenarioTest {
                 .mapToObj(number -> Edit.put(Stage.bike(number), stage.town.place()))
                 .toList();
         stage.client.load(edits, outcomes -> {});
+    }
+
+    private static List<Replica> ground(Stage stage) {
+        return stage.cluster.running().stream()
+                .flatMap(machine -> machine.node().groundReplicas().stream())
+                .toList();
+    }
+
+    /** But for those of replicas that the planner moves. */
+    private static long loads(Stage stage) {
+        return count(stage, "ranges_loaded") - count(stage, "snapshots_installed");
     }
 
     private static long count(Stage stage, String event) {

@@ -13,6 +13,9 @@ import java.util.function.Consumer;
  * other failure to read or write, no callback runs again and the disk's owner is told.
  */
 public interface Disk extends BlockGuide {
+    /** So many reads of whole ranges run side by side. */
+    int MOST_READS = 8;
+
     /**
      * The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk.
      *

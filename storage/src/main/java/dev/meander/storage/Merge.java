@@ -24,6 +24,11 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
     /** Larger runs are left to a sweep, so that the index of one always fits an array. */
     private static final long MOST_MERGED_BYTES = 8L << 30;
 
+    /** Checkpoints this large come in a flood, such as an import. A sweep will soon rewrite their runs, so they pile up for it. */
+    private static final long FLOOD_BYTES = 12 << 20;
+
+    private static final int FLOOD_WIDTH = 128;
+
     private static final int PROGRESS_ROWS = 1024;
     private static final int PROGRESS_BYTES = 1 << 20;
 
@@ -49,11 +54,20 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
                     && runs.damageOf(start - 1).isEmpty()) {
                 start--;
             }
-            if (end - start >= WIDTH && runs.between(start, end).bytes() < MOST_MERGED_BYTES) {
+            int width =
+                    level == 0 && isFlood(runs.between(Math.max(start, end - WIDTH / 2), end)) ? FLOOD_WIDTH : WIDTH;
+            if (end - start >= width && runs.between(start, end).bytes() < MOST_MERGED_BYTES) {
                 due.add(of(runs, start, end, Span.ALL, level + 1));
             }
         }
         return due;
+    }
+
+    private static boolean isFlood(Runs newest) {
+        return newest.list().stream()
+                        .filter(run -> run.bytes() >= FLOOD_BYTES && run.erased.isEmpty())
+                        .count()
+                >= WIDTH / 4;
     }
 
     /** At most about the size of the result. */

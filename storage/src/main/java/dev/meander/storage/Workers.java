@@ -14,9 +14,6 @@ import java.util.concurrent.TimeUnit;
 
 /** The store's own thread, and those to which it gives all that takes long. A failure on any stops the disk. */
 final class Workers {
-    /** A server asks for few reads at a time: some loads, and the snapshots that it sends. */
-    private static final int READ_THREADS = 4;
-
     /** Each has one small read at the device, and an SSD needs many at once to reach its speed. */
     private static final int BLOCK_THREADS = 32;
 
@@ -28,7 +25,7 @@ final class Workers {
     private final ScheduledExecutorService store = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-store").daemon().factory());
     private final ExecutorService reads = Executors.newFixedThreadPool(
-            READ_THREADS, Thread.ofPlatform().name("disk-read-", 1).daemon().factory());
+            Disk.MOST_READS, Thread.ofPlatform().name("disk-read-", 1).daemon().factory());
 
     /** This kind of pool wakes the thread that slept last, so a light load keeps to a few warm ones. */
     private final ExecutorService blockReads = new ForkJoinPool(

@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
@@ -113,10 +114,14 @@ final class Lane {
 
     private void save() {
         hasRetried = false;
+        boolean inDoubt = false;
         long progressNanos = System.nanoTime();
         for (long pauseMillis = 10; ; pauseMillis = Math.min(MAX_PAUSE_MILLIS, pauseMillis * 2)) {
             // Only an ordinary write outranks one that is in doubt.
-            List<Outcome> outcomes = attempt(mostlyNew && !hasRetried);
+            List<Outcome> outcomes = attempt(mostlyNew && !inDoubt);
+            inDoubt |= outcomes.stream()
+                    .map(Outcome::error)
+                    .anyMatch(error -> error != null && error.code() == ErrorCode.OUTCOME_UNKNOWN);
             mostlyNew = 2 * outcomes.stream().filter(Outcome::existed).count() < outcomes.size();
             Optional<MeanderException> worst = outcomes.stream()
                     .map(Outcome::error)

@@ -26,7 +26,7 @@ public final class Loader implements Consumer<Row> {
     /** Each home of a lane must get enough rows to be worth an entry, and so must each ground range of that. */
     private static final int BATCH_ROWS_PER_SERVER = 100;
 
-    private static final int MIN_BATCH_ROWS = 2000;
+    private static final int MIN_BATCH_ROWS = 3000;
     private static final int MAX_BATCH_ROWS = 16_000;
     private static final int BATCH_BYTES_PER_ROW = 512;
 

@@ -98,7 +98,7 @@ class LoaderTest {
     }
 
     @Test
-    void onlyAFirstAttemptIsSentAsNewItems() {
+    void aRowInDoubtIsSentAgainAsAnOrdinaryWrite() {
         List<Boolean> asNew = new CopyOnWriteArrayList<>();
         Loader.Sender sender = (_, likelyNew) -> {
             asNew.add(likelyNew);
@@ -120,8 +120,8 @@ class LoaderTest {
 
     @Test
     void aLargerClusterGetsLargerBatches() {
-        assertThat(Collections.max(batchSizes(3, 200_000))).isEqualTo(2000);
-        assertThat(Collections.max(batchSizes(21, 200_000))).isEqualTo(2100);
+        assertThat(Collections.max(batchSizes(3, 200_000))).isEqualTo(3000);
+        assertThat(Collections.max(batchSizes(31, 200_000))).isEqualTo(3100);
     }
 
     private static List<Integer> batchSizes(int servers, int rows) {

@@ -22,12 +22,14 @@ import dev.meander.client.Feed;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Position;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +44,11 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     }
 
     List<Outcome> batch(List<Change> changes) {
-        return client.batch(changes.stream().map(JavaDoor::request).toList());
+        return client.async()
+                .load(changes.stream().map(JavaDoor::request).toList())
+                .exceptionally(thrown -> Collections.nCopies(
+                        changes.size(), new Outcome(0, false, (MeanderException) thrown.getCause())))
+                .join();
     }
 
     /** Whether the layout is already made. */

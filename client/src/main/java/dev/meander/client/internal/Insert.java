@@ -30,7 +30,7 @@ final class Insert {
     /** A server applies a request without a break. */
     private static final int FULL_ITEMS = 4096;
 
-    private static final int FULL_BYTES = 512 << 10;
+    private static final int FULL_BYTES = 768 << 10;
 
     private record Item(WriteSpec write, int position) {}
 

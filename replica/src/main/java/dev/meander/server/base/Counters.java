@@ -85,6 +85,10 @@ public final class Counters {
         add(event, 1);
     }
 
+    public long get(Event event) {
+        return counts[event.ordinal()].sum();
+    }
+
     public Map<String, Long> snapshot() {
         Map<String, Long> all = new TreeMap<>();
         Event[] events = Event.values();

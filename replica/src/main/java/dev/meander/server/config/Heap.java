@@ -71,9 +71,9 @@ public record Heap(long bytes) {
         return share(96 << 20, 16);
     }
 
-    /** The changed rows for which a checkpoint begins before its time. */
+    /** The changed rows for which a checkpoint begins before its time. Each also writes all pending changes, twice. */
     public long earlyCheckpoint() {
-        return share(16 << 20, 64);
+        return share(32 << 20, 64);
     }
 
     /** Never more than the heap can spare, and all of that if {@code wanted} is 0. */

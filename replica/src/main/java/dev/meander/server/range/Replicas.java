@@ -197,8 +197,8 @@ public final class Replicas {
     }
 
     /** See {@link Residency#endImport}. */
-    public int endImport() {
-        return residency.endImport();
+    public int endImport(int threads) {
+        return residency.endImport(threads);
     }
 
     /** Whether the disk has long stopped working, and not for lack of space. */

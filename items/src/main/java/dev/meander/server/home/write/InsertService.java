@@ -1,5 +1,9 @@
 package dev.meander.server.home.write;
 
+import static dev.meander.server.base.Counters.Event.FETCHES;
+import static dev.meander.server.base.Counters.Event.ITEMS_INSERTED_IN_BULK;
+import static dev.meander.server.base.Counters.Event.QUERIES;
+import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 
 import dev.meander.geo.Key;
@@ -7,33 +11,60 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
+import dev.meander.server.home.admission.ImportPace;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RestoreFence;
+import dev.meander.wire.EndImport;
 import dev.meander.wire.Failure;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Message;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks and admits the requests of imports, and hands each to the leader of its home as a {@link BulkInsert}. */
+/**
+ * Checks and admits the requests of imports, and hands each to the leader of its home as a {@link BulkInsert}. All servers
+ * begin theirs at the same instants of the version clock, so that their steps share packets and the ground's entries. The
+ * more servers there are, the fewer items two of them exchange, and the further apart those instants are.
+ */
 public final class InsertService {
     /** Fewer bytes are checked sooner than another thread starts. */
     private static final int SMALL_BYTES = 32 << 10;
+
+    private static final int SERVERS_PER_TICK = 32;
+
+    /** The pace is watched for so long after an insert, and other callers are counted over periods of this length. */
+    private static final long WATCH_NANOS = 1_000_000_000L;
+
+    /** Fewer calls in such a period are those of monitoring, or of the importer itself. */
+    private static final int FEW_CALLS = 20;
 
     private final Services services;
     private final Replicas replicas;
     private final WriteService writes;
     private final WriteBudget room;
+    private final ImportPace pace = new ImportPace();
+    private boolean ticking;
+    private long addedNanos;
+    private long releasedPeriod;
+    private long countedNanos;
+    private long countedCalls;
+    private boolean hasCallers;
+
+    /** Items that inserts have skipped, and that their importers then write one by one. */
+    private long skipped;
 
     public InsertService(Services services, Replicas replicas, WriteService writes) {
         this.services = services;
         this.replicas = replicas;
         this.writes = writes;
         this.room = writes.ground.room;
+        this.countedNanos = services.loop().nanos();
     }
 
     public void handle(InsertRequest request, Consumer<Message.Builder> caller) {
@@ -46,9 +77,73 @@ public final class InsertService {
         room.enter(bytes);
         Consumer<Message.Builder> reply = answer -> {
             room.leave(bytes);
+            skipped += BitSet.valueOf(
+                            answer.getInsertReply().getReceipt().getSkipped().toByteArray())
+                    .cardinality();
             caller.accept(answer);
         };
-        if (bytes < SMALL_BYTES) {
+        addedNanos = services.loop().nanos();
+        pace.add(
+                bytes,
+                addedNanos,
+                () -> checkAndBegin(request, reply),
+                () -> reply.accept(Message.newBuilder().setFailure(overloaded())));
+        if (!ticking) {
+            ticking = true;
+            tickSoon();
+        }
+    }
+
+    /** Loading takes a whole processor for each range, so beside other callers it goes one range at a time. */
+    public Message.Builder endImport() {
+        int left = replicas.endImport(hasCallers() ? 1 : services.loop().processors());
+        return Message.newBuilder().setEndImport(EndImport.newBuilder().setReplicasLeft(left));
+    }
+
+    private void tickSoon() {
+        long wait =
+                ImportPace.TICK_NANOS - 1000 * Math.floorMod(services.clock().now(), ImportPace.TICK_NANOS / 1000);
+        long dueNanos = services.loop().nanos() + wait;
+        services.loop().schedule(wait, () -> tick(dueNanos));
+    }
+
+    private void tick(long dueNanos) {
+        long now = services.loop().nanos();
+        pace.tick(now - dueNanos, hasCallers());
+        long period = services.clock().now()
+                / (ImportPace.TICK_NANOS / 1000 * (1 + services.map().serverCount() / SERVERS_PER_TICK));
+        if (period != releasedPeriod) {
+            releasedPeriod = period;
+            pace.release(now);
+        }
+        ticking = !pace.isEmpty() || now - addedNanos < WATCH_NANOS;
+        if (ticking) {
+            tickSoon();
+        }
+    }
+
+    private boolean hasCallers() {
+        long now = services.loop().nanos();
+        if (now - countedNanos >= WATCH_NANOS) {
+            Counters counters = services.counters();
+            long calls = counters.get(QUERIES)
+                    + counters.get(FETCHES)
+                    + counters.get(WRITES)
+                    - counters.get(ITEMS_INSERTED_IN_BULK)
+                    - skipped;
+            hasCallers = (double) (calls - countedCalls) * WATCH_NANOS > FEW_CALLS * (double) (now - countedNanos);
+            countedCalls = calls;
+            countedNanos = now;
+        }
+        return hasCallers;
+    }
+
+    private Failure overloaded() {
+        return Overload.refuse(services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
+    }
+
+    private void checkAndBegin(InsertRequest request, Consumer<Message.Builder> reply) {
+        if (request.getItems().size() < SMALL_BYTES) {
             check(request, reply).run();
         } else {
             services.loop().compute(() -> check(request, reply), Runnable::run);
@@ -65,8 +160,7 @@ public final class InsertService {
             return Wire.failure(Failure.Code.STALE_STAMP, "the insert is ahead of the server's clock or version");
         }
         if (room.isHalfFull() || room.isFull()) {
-            return Overload.refuse(
-                    services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
+            return overloaded();
         }
         return request.getRestore() == 0 ? null : RestoreFence.whyUnfit(request.getRestore(), services);
     }

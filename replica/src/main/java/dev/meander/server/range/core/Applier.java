@@ -93,11 +93,15 @@ final class Applier {
     ParallelApply.@Nullable Job job(long nowNanos) {
         // A range that an import finds empty may leave memory instead.
         boolean mayLeave = memory.isImporting() && replica.state().items() == 0;
-        if (!mayApply() || !replica.state().resident() || mayLeave || store.isBacklogged()) {
+        if (!mayApply() || mayLeave || store.isBacklogged()) {
             return null;
         }
-        replica.use(nowNanos);
-        return new Writes();
+        if (replica.state().resident()) {
+            replica.use(nowNanos);
+            return new Writes(null);
+        }
+        Command next = memory.isImporting() ? commandAt(applied + 1) : Command.getDefaultInstance();
+        return next.hasSteps() && memory.prepare(replica, next, nowNanos) ? new Writes(next) : null;
     }
 
     Command commandAt(long index) {
@@ -162,6 +166,13 @@ final class Applier {
     private final class Writes implements ParallelApply.Job {
         private final List<@Nullable Object> results = new ArrayList<>(2);
 
+        /** Of a range that an import is filling on the disk: the one entry that it is prepared for. */
+        private final @Nullable Command prepared;
+
+        Writes(@Nullable Command prepared) {
+            this.prepared = prepared;
+        }
+
         @Override
         public long bytes() {
             return Math.min(MAX_JOB_BYTES, raft.committedBytesAfter(applied));
@@ -170,9 +181,10 @@ final class Applier {
         @Override
         public void apply(Changes changes) {
             long bytes = 0;
-            for (long index = applied + 1; index <= raft.commit() && bytes < MAX_JOB_BYTES; index++) {
+            long last = prepared == null ? raft.commit() : applied + 1;
+            for (long index = applied + 1; index <= last && bytes < MAX_JOB_BYTES; index++) {
                 LogEntry entry = raft.entry(index);
-                Command command = commandAt(index);
+                Command command = prepared == null ? commandAt(index) : prepared;
                 if ((!command.hasSteps() && !command.hasHome())
                         || changes.bytes() > MAX_CHANGED_BYTES
                         || replica.state().mayHaveLargeResult(command)) {

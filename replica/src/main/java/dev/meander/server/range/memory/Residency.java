@@ -74,6 +74,9 @@ public final class Residency implements ReplicaHost.Memory {
     private boolean importing;
     private int reads;
 
+    /** How many of an import's ranges are loaded at once while nobody waits for them. */
+    private int readsForImport = 1;
+
     private long logBytes;
 
     /** Whether every range would fit whole, as of the last tick. Pages are then only a stopgap, and far dearer for each row. */
@@ -101,7 +104,8 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     /** Begins to load what an import has left on the disk, as far as it fits. Gives how many replicas are yet to come. */
-    public int endImport() {
+    public int endImport(int threads) {
+        readsForImport = Math.min(threads, Disk.MOST_READS);
         imported.clear();
         fill();
         return (int) leftOnDisk.stream()
@@ -260,6 +264,7 @@ public final class Residency implements ReplicaHost.Memory {
         }
         fill();
         leftOnDisk.removeIf(replica -> replica.state().resident());
+        readsForImport = leftOnDisk.isEmpty() ? 1 : readsForImport;
         if (allFit && leftOnDisk.stream().anyMatch(this::isAwaited)) {
             warmingNanos = nowNanos;
         }
@@ -267,7 +272,7 @@ public final class Residency implements ReplicaHost.Memory {
 
     /** Of the ranges that fit, loads those that were used last. */
     private void fill() {
-        int free = (allFit ? MAX_READS : 1) - reads - wanted.size();
+        int free = (!allFit ? 1 : leftOnDisk.isEmpty() ? MAX_READS : readsForImport) - reads - wanted.size();
         if (free <= 0) {
             return;
         }
@@ -285,7 +290,7 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     private void startReads() {
-        while (reads < MAX_READS && !wanted.isEmpty()) {
+        while (reads < Math.max(MAX_READS, readsForImport) && !wanted.isEmpty()) {
             Replica replica = wanted.getFirst();
             if (replica.state().resident()
                     || replica.status == Replica.Status.REMOVED

@@ -1,0 +1,73 @@
+package dev.meander.server.home.admission;
+
+import java.util.ArrayDeque;
+
+/**
+ * Lets imports have what a server can spare. Bulk inserts queue here, and begin at a rate that rises while the loop is
+ * punctual and falls when it is late. Lateness shows all that other callers would suffer from: a busy loop, a want of
+ * processors, and the collector's pauses. A server without other callers may be far later, but not enough to cost it a lease.
+ */
+public final class ImportPace {
+    /** How often {@link #tick} is to be called while there are inserts. */
+    public static final long TICK_NANOS = 20_000_000;
+
+    private static final long LATE_FOR_CALLERS_NANOS = 3_000_000;
+    private static final long LATE_FOR_PEERS_NANOS = 50_000_000;
+
+    /** Bytes a second. An import goes on at this rate however busy the server is. */
+    private static final double LEAST_RATE = 1 << 20;
+
+    private static final double FIRST_RATE = 16 << 20;
+    private static final double FALL = 0.7;
+
+    /** With these the rate is steady when one tick in 20, or one in 5, is late. */
+    private static final double RISE_BESIDE_CALLERS = 1.02;
+
+    private static final double RISE_ALONE = 1.1;
+
+    /** Well within a caller's timeout. */
+    private static final long MAX_WAIT_NANOS = 2_000_000_000L;
+
+    private record Waiting(int bytes, long sinceNanos, Runnable begin, Runnable refuse) {}
+
+    private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private double rate = FIRST_RATE;
+
+    /** In bytes. An insert may overdraw it. */
+    private double credit;
+
+    public void add(int bytes, long nowNanos, Runnable begin, Runnable refuse) {
+        queue.add(new Waiting(bytes, nowNanos, begin, refuse));
+        queuedBytes += bytes;
+    }
+
+    public boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    /** {@code lateNanos} is how long after its time this call comes. */
+    public void tick(long lateNanos, boolean hasCallers) {
+        credit = Math.min(
+                credit + rate * (double) (TICK_NANOS + Math.min(lateNanos, TICK_NANOS)) / 1e9, (double) queuedBytes);
+        if (lateNanos > (hasCallers ? LATE_FOR_CALLERS_NANOS : LATE_FOR_PEERS_NANOS)) {
+            rate = Math.max(LEAST_RATE, rate * FALL);
+        } else if (credit < (double) queuedBytes) {
+            rate *= hasCallers ? RISE_BESIDE_CALLERS : RISE_ALONE;
+        }
+    }
+
+    /** Begins the inserts that the ticks so far have paid for, and refuses those that have waited too long. */
+    public void release(long nowNanos) {
+        while (!queue.isEmpty() && (credit > 0 || nowNanos - queue.element().sinceNanos > MAX_WAIT_NANOS)) {
+            Waiting next = queue.remove();
+            queuedBytes -= next.bytes;
+            if (credit > 0) {
+                credit -= next.bytes;
+                next.begin.run();
+            } else {
+                next.refuse.run();
+            }
+        }
+    }
+}
