@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * node has a ball that holds all of its edges. Distances are chords of the unit sphere. Immutable.
  */
 final class EdgeTree {
+    /** More crossings than a polygon has edges. */
+    static final int UNSURE = 1 << 16;
+
+    /** 0.06 mm. Rounding cannot put a point on the wrong side of a plane that is farther. */
+    private static final double MARGIN = 1e-11;
+
     private final S2Point centre;
     private final double radius;
 
@@ -24,8 +30,7 @@ final class EdgeTree {
     EdgeTree(S2Point start, S2Point end) {
         this.start = start;
         this.end = end;
-        // Twice start × end, without the cancellation that a short edge would suffer.
-        normal = S2Point.normalize(S2Point.crossProd(S2Point.add(start, end), S2Point.sub(end, start)));
+        normal = normal(start, end);
         centre = S2Point.mul(S2Point.add(start, end), 0.5);
         radius = start.getDistance(end) / 2;
         left = null;
@@ -56,9 +61,51 @@ final class EdgeTree {
         return new EdgeTree(left, right, centre, radius);
     }
 
+    /** A tree of the edges for which {@link #isNear} holds, or null if there is none. */
+    @Nullable
+    EdgeTree near(S2Point point, double distance) {
+        if (left == null || right == null || isOutOfReach(point, distance)) {
+            return isNear(point, distance) ? this : null;
+        }
+        EdgeTree one = left.near(point, distance);
+        EdgeTree other = right.near(point, distance);
+        return one == null ? other : other == null ? one : new EdgeTree(one, other, centre, radius);
+    }
+
+    /**
+     * How many edges the way between two points crosses, or at least {@link #UNSURE} if it begins or ends on an edge's
+     * great circle, or passes a vertex closely.
+     *
+     * @param length the way's chord
+     */
+    int crossings(S2Point from, S2Point to, double length) {
+        if (left != null && right != null) {
+            return isOutOfReach(to, length + MARGIN)
+                    ? 0
+                    : left.crossings(from, to, length) + right.crossings(from, to, length);
+        }
+        double fromSide = S2Point.sub(from, start).dotProd(normal);
+        double toSide = S2Point.sub(to, start).dotProd(normal);
+        if (Math.abs(fromSide) <= MARGIN || Math.abs(toSide) <= MARGIN) {
+            return UNSURE;
+        }
+        return fromSide * toSide > 0 ? 0 : toSide > 0 ? crossingLeftward(from, to, length) : crossingLeftward(to, from, length);
+    }
+
+    /** For a way that crosses this edge's great circle from its right to its left. */
+    private int crossingLeftward(S2Point from, S2Point to, double length) {
+        S2Point wayNormal = normal(from, to);
+        double startSide = S2Point.sub(start, from).dotProd(wayNormal);
+        double endSide = S2Point.sub(end, from).dotProd(wayNormal);
+        if (length > 1 || Math.abs(startSide) <= MARGIN || Math.abs(endSide) <= MARGIN) {
+            return UNSURE;
+        }
+        return startSide > 0 && endSide < 0 ? 1 : 0;
+    }
+
     /** True if an edge is within the distance. It may also be true, for a large distance, if one is a little farther. */
     boolean isNear(S2Point point, double distance) {
-        if (point.getDistance2(centre) > Geo.square(radius + distance)) {
+        if (isOutOfReach(point, distance)) {
             return false;
         }
         if (left != null && right != null) {
@@ -70,5 +117,14 @@ final class EdgeTree {
                 && fromEnd.dotProd(S2Point.crossProd(end, normal)) >= 0;
         return (alongside ? Math.abs(fromStart.dotProd(normal)) : Math.min(fromStart.norm(), fromEnd.norm()))
                 <= distance;
+    }
+
+    private boolean isOutOfReach(S2Point point, double distance) {
+        return point.getDistance2(centre) > Geo.square(radius + distance);
+    }
+
+    private static S2Point normal(S2Point from, S2Point to) {
+        // Twice from × to, without the cancellation that near points would suffer.
+        return S2Point.normalize(S2Point.crossProd(S2Point.add(from, to), S2Point.sub(to, from)));
     }
 }

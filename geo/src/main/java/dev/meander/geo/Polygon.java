@@ -31,8 +31,14 @@ public final class Polygon implements Area {
     /** A micrometre. Few positions lie exactly on an edge once they are rounded, so those this near count as on it. */
     private static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;
 
+    /** More than that, and than the rounding of a bound. */
+    private static final double BOUND_SLACK_DEGREES = 1e-6;
+
     /** A cell's bounding cap is loose, so cells are split this many times before they count as met. */
     private static final int REFINEMENTS = 4;
+
+    /** 6 km. A polygon within this is covered as its circle is, which is looser but a hundred times quicker. */
+    private static final double GRID_RADIANS = 1e-3;
 
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
@@ -48,7 +54,12 @@ public final class Polygon implements Area {
     private final int vertices;
     private final int crowding;
     private final S2LatLngRect bound;
+    private final double southmost;
+    private final double northmost;
     private final Position centre;
+
+    /** If not, its parts may overlap, so that an edge has the inside on both sides. */
+    private final boolean isOnePart;
 
     // A race only computes the same immutable list twice.
     private @Nullable List<Span> covering;
@@ -80,6 +91,9 @@ public final class Polygon implements Area {
         }
         edges = EdgeTree.of(leaves);
         bound = all;
+        southmost = all.latLo().degrees() - BOUND_SLACK_DEGREES;
+        northmost = all.latHi().degrees() + BOUND_SLACK_DEGREES;
+        isOnePart = parts.size() == 1;
         S2LatLng middle = new S2LatLng(sum);
         centre = new Position(middle.latDegrees(), middle.lngDegrees());
         encoded = encode(parts);
@@ -129,24 +143,41 @@ public final class Polygon implements Area {
 
     @Override
     public boolean contains(double lat, double lon) {
-        S2Point point = Geo.point(lat, lon);
-        return encloses(point) || edges.isNear(point, EDGE_RADIANS);
+        return contains(Geo.point(lat, lon));
     }
 
     /** For a box in degrees that does not cross the antimeridian. */
     public Relation relate(double south, double west, double north, double east) {
-        // The straight line in degrees from its middle to any point is no longer than at the scale of its widest
-        // parallel.
-        double widest = south < 0 && north > 0 ? 1 : Degrees.cos(Math.min(Math.abs(south), Math.abs(north)));
-        double radians = Math.toRadians(Math.hypot(north - south, widest * (east - west)) / 2);
-        return relate(Geo.point((south + north) / 2, (west + east) / 2), radians);
+        if (north < southmost || south > northmost) {
+            return Relation.OUTSIDE;
+        }
+        return relate(Geo.point((south + north) / 2, (west + east) / 2), radians(south, west, north, east));
+    }
+
+    /**
+     * As {@link #contains}, for positions in such a box, and for one thread. It is many times quicker if each position is
+     * near the one before, since it only counts the edges between the two.
+     */
+    public PositionTest walkIn(double south, double west, double north, double east) {
+        S2Point middle = Geo.point((south + north) / 2, (west + east) / 2);
+        double radians = widened(radians(south, west, north, east));
+        // The way between two points may leave a circle of over a hemisphere.
+        EdgeTree near = radians > 1 ? edges : edges.near(middle, radians);
+        if (near == null) {
+            boolean inside = encloses(middle);
+            return (lat, lon) -> inside;
+        }
+        return new Walk(near);
     }
 
     @Override
     public List<Span> covering() {
         List<Span> spans = covering;
         if (spans == null) {
-            spans = Coverings.of(new Region());
+            Region region = new Region();
+            S2Cap cap = region.getCapBound();
+            double radians = cap.angle().radians();
+            spans = radians <= GRID_RADIANS ? Coverings.grid(cap.axis(), radians) : Coverings.of(region);
             covering = spans;
         }
         return spans;
@@ -174,6 +205,22 @@ public final class Polygon implements Area {
         return most;
     }
 
+    private boolean contains(S2Point point) {
+        return encloses(point) || edges.isNear(point, EDGE_RADIANS);
+    }
+
+    /** From the middle of a box to any point of it, at most. */
+    private static double radians(double south, double west, double north, double east) {
+        // The straight line in degrees is no longer than at the scale of the widest parallel.
+        double widest = south < 0 && north > 0 ? 1 : Degrees.cos(Math.min(Math.abs(south), Math.abs(north)));
+        return Math.toRadians(Math.sqrt(Geo.square(north - south) + Geo.square(widest * (east - west))) / 2);
+    }
+
+    /** Takes in rounding, and the positions that count as on an edge. */
+    private static double widened(double radians) {
+        return radians * (1 + 1e-9) + 2 * EDGE_RADIANS;
+    }
+
     private boolean encloses(S2Point point) {
         return new S2ContainsPointQuery(index).contains(point);
     }
@@ -185,7 +232,7 @@ public final class Polygon implements Area {
 
     /** Ground that no edge comes near is all on the side of its middle. */
     private Relation relate(S2Point middle, double radians) {
-        if (edges.isNear(middle, radians * (1 + 1e-9) + 2 * EDGE_RADIANS)) {
+        if (edges.isNear(middle, widened(radians))) {
             return Relation.UNSURE;
         }
         return encloses(middle) ? Relation.INSIDE : Relation.OUTSIDE;
@@ -214,6 +261,26 @@ public final class Polygon implements Area {
             list.add(element.get());
         }
         return list;
+    }
+
+    private final class Walk implements PositionTest {
+        private final EdgeTree near;
+        private @Nullable S2Point last;
+        private boolean inside;
+
+        Walk(EdgeTree near) {
+            this.near = near;
+        }
+
+        @Override
+        public boolean contains(double lat, double lon) {
+            S2Point point = Geo.point(lat, lon);
+            int crossings = last == null ? EdgeTree.UNSURE : near.crossings(last, point, last.getDistance(point));
+            boolean sure = crossings == 0 || (isOnePart && crossings < EdgeTree.UNSURE);
+            inside = sure ? inside ^ (crossings % 2 == 1) : Polygon.this.contains(point);
+            last = point;
+            return inside;
+        }
     }
 
     /** What S2's coverer needs. */

@@ -49,6 +49,33 @@ class PolygonTest {
         }
     }
 
+    /** On a lattice, many positions lie on edges, and many ways pass through vertices. */
+    @Test
+    void aWalkAgreesWithTheTestOfEachPosition() {
+        SplittableRandom random = new SplittableRandom(2);
+        for (int round = 0; round < 3000; round++) {
+            double u = round % 2 == 0 ? 10 : Math.pow(10, random.nextDouble(-9, 1));
+            List<Position> notched = ring(0, 0, 0, 6 * u, 6 * u, 6 * u, 2 * u, 3 * u, 6 * u, 0);
+            Polygon polygon = switch (round % 5) {
+                case 0 -> of(notched, ring(u, u, u, 2 * u, 2 * u, u));
+                case 1 -> new Polygon(List.of(List.of(notched), List.of(ring(-u, u, -u, 7 * u, 4 * u, 2 * u))));
+                case 2 -> of(ring(0, -8.9 * u, 0, 8.9 * u, 3 * u, 0));
+                default -> of(lift(new double[] {u, u}, star(random, u / 50, u / 10, random.nextInt(3, 99))));
+            };
+            int south = random.nextInt(-9, 5);
+            int west = random.nextInt(-18, 5);
+            int north = random.nextInt(south, 10);
+            int east = random.nextInt(west, 19);
+            PositionTest walk = polygon.walkIn(south * u, west * u, north * u, east * u);
+            for (int i = 0; i < 200; i++) {
+                int parts = random.nextBoolean() ? 1 : 1024;
+                double lat = u * random.nextInt(south * parts, north * parts + 1) / parts;
+                double lon = u * random.nextInt(west * parts, east * parts + 1) / parts;
+                assertThat(walk.contains(lat, lon)).as("round %d", round).isEqualTo(polygon.contains(lat, lon));
+            }
+        }
+    }
+
     @Test
     void edgesAndVerticesAreInsideAndCovered() {
         Polygon polygon = of(ring(0, 35, 0, 45, 10, 45, 10, 35), ring(2, 37, 2, 39, 4, 39, 4, 37));

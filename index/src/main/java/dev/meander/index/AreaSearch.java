@@ -157,7 +157,7 @@ final class AreaSearch {
         scanWork += inside ? 1 : sieve.work();
         long rows = straddles ? RowSets.range(block.rank(start), block.rank(stop)) : RowSets.first(block.size);
         if (!inside && rows != 0) {
-            rows = sieve.select(block, rows);
+            rows = sieve.select(branch, slot, rows);
         }
         rows = selection.select(layer, branch, slot, rows);
         if (rows != 0) {

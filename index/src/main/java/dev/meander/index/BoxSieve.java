@@ -7,7 +7,6 @@ final class BoxSieve extends Sieve {
     private final Box box;
 
     BoxSieve(Box box) {
-        super(box);
         this.box = box;
     }
 
@@ -35,7 +34,7 @@ final class BoxSieve extends Sieve {
     }
 
     @Override
-    long select(Block block, long candidates) {
-        return settle(block, candidates);
+    long select(Branch branch, int slot, long candidates) {
+        return settle((Block) branch.children[slot], candidates, box::contains);
     }
 }

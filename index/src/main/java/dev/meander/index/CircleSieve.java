@@ -19,6 +19,7 @@ final class CircleSieve extends Sieve {
     /** Covers the rounding of the distance, which is worst at the antipode. */
     private static final double RELATIVE_SLACK = 1e-6;
 
+    private final Circle circle;
     private final double lat;
     private final double lon;
     // An ellipse is y² + weight * x² <= limit, in degrees.
@@ -34,7 +35,7 @@ final class CircleSieve extends Sieve {
     private final boolean wraps;
 
     CircleSieve(Circle circle) {
-        super(circle);
+        this.circle = circle;
         lat = circle.lat();
         lon = circle.lon();
         double radians = Math.min(Math.PI, circle.radiusMeters() / Geo.EARTH_RADIUS_METERS);
@@ -75,7 +76,8 @@ final class CircleSieve extends Sieve {
     }
 
     @Override
-    long select(Block block, long candidates) {
+    long select(Branch branch, int slot, long candidates) {
+        Block block = (Block) branch.children[slot];
         byte[] data = block.data;
         Packs.Field lats = block.lats();
         Packs.Field lons = block.lons();
@@ -102,7 +104,7 @@ final class CircleSieve extends Sieve {
                 doubtful |= 1L << row;
             }
         }
-        return (candidates & inside) | settle(block, candidates & doubtful);
+        return (candidates & inside) | (doubtful == 0 ? 0 : settle(block, candidates & doubtful, circle::contains));
     }
 
     private double latToMiddle(double[] boxes, int slot) {

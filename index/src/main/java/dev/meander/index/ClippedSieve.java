@@ -8,7 +8,6 @@ final class ClippedSieve extends Sieve {
     private final Sieve shape;
 
     ClippedSieve(ClippedCircle area) {
-        super(area);
         circle = Sieve.of(area.circle());
         shape = Sieve.of(area.shape());
     }
@@ -24,8 +23,8 @@ final class ClippedSieve extends Sieve {
     }
 
     @Override
-    long select(Block block, long candidates) {
-        return shape.select(block, circle.select(block, candidates));
+    long select(Branch branch, int slot, long candidates) {
+        return shape.select(branch, slot, circle.select(branch, slot, candidates));
     }
 
     @Override

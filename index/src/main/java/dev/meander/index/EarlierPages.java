@@ -47,12 +47,13 @@ final class EarlierPages {
         return left;
     }
 
-    long rowsLeft(Layer layer, Block block, long rows) {
+    long rowsLeft(Layer layer, Branch branch, int slot, long rows) {
+        Block block = (Block) branch.children[slot];
         long losingTies = key == null ? 0 : rows & RowSets.first(rowsUpTo(key, layer, block));
         long others = rows ^ losingTies;
         return rows
-                ^ (losingTies == 0 ? 0 : noFarther.select(block, losingTies))
-                ^ (others == 0 || nearer == null ? 0 : nearer.select(block, others));
+                ^ (losingTies == 0 ? 0 : noFarther.select(branch, slot, losingTies))
+                ^ (others == 0 || nearer == null ? 0 : nearer.select(branch, slot, others));
     }
 
     private boolean isPassedPile(Branch branch, int slot) {

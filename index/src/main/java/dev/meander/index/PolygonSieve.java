@@ -1,10 +1,11 @@
 package dev.meander.index;
 
 import dev.meander.geo.Polygon;
+import dev.meander.geo.PositionTest;
 
 /** A sieve for a polygon. Only the rows of blocks that an edge passes near are tested one by one. */
 final class PolygonSieve extends Sieve {
-    /** A row's exact test costs about eight times a circle's. */
+    /** A row's test costs about eight times a circle's. */
     private static final int WORK = 32;
 
     private static final int USUAL_CROWDING = 16;
@@ -12,7 +13,6 @@ final class PolygonSieve extends Sieve {
     private final Polygon polygon;
 
     PolygonSieve(Polygon polygon) {
-        super(polygon);
         this.polygon = polygon;
     }
 
@@ -27,8 +27,11 @@ final class PolygonSieve extends Sieve {
     }
 
     @Override
-    long select(Block block, long candidates) {
-        return settle(block, candidates);
+    long select(Branch branch, int slot, long candidates) {
+        double[] boxes = branch.boxes;
+        PositionTest walk = polygon.walkIn(
+                Boxes.south(boxes, slot), Boxes.west(boxes, slot), Boxes.north(boxes, slot), Boxes.east(boxes, slot));
+        return settle((Block) branch.children[slot], candidates, walk);
     }
 
     @Override

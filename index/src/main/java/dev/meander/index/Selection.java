@@ -95,15 +95,14 @@ final class Selection {
 
     /** As {@link #select}, for rows that are known to match the filter. */
     long selectMatching(Layer layer, Branch branch, int slot, long candidates) {
-        Block block = (Block) branch.children[slot];
         long rows = candidates;
         if (passed != null && rows != 0) {
             work += passed.work();
-            rows = passed.rowsLeft(layer, block, rows);
+            rows = passed.rowsLeft(layer, branch, slot, rows);
         }
         if (shape != null && rows != 0 && !shape.holds(branch.boxes, slot)) {
             work += shape.work();
-            rows = shape.select(block, rows);
+            rows = shape.select(branch, slot, rows);
         }
         return rows;
     }

@@ -5,15 +5,11 @@ import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Polygon;
+import dev.meander.geo.PositionTest;
+import dev.meander.protocol.Packs;
 
 /** Settles the clear cases of an area by cheap bounds, and leaves the rest to the area itself. */
 abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, ClippedSieve {
-    private final Area area;
-
-    Sieve(Area area) {
-        this.area = area;
-    }
-
     static Sieve of(Area area) {
         return switch (area) {
             case Circle circle -> new CircleSieve(circle);
@@ -29,25 +25,29 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, Clipped
     /** True only if everything in the box is in the area. */
     abstract boolean holds(double[] boxes, int slot);
 
-    /** Exactly those of the candidate rows that are in the area. */
-    abstract long select(Block block, long candidates);
+    /** Exactly those of the candidate rows of the branch's block that are in the area. */
+    abstract long select(Branch branch, int slot, long candidates);
 
     /** What {@link #select} costs, in blocks that are taken whole. */
     int work() {
         return 4;
     }
 
-    /** Those of the rows that are in the area, by its own test. */
-    final long settle(Block block, long doubtful) {
+    /** Those of the rows that pass the test. */
+    static long settle(Block block, long doubtful, PositionTest test) {
+        byte[] data = block.data;
+        Packs.Field lats = block.lats();
+        Packs.Field lons = block.lons();
+        int headers = block.headerAt(0);
+        int step = block.headerBytes();
+        // These are on the position of the row before, which is tested too.
+        long repeats = doubtful & (doubtful << 1) & block.repeats;
         long inside = 0;
-        for (long rest = doubtful; rest != 0; ) {
-            int row = Long.numberOfTrailingZeros(rest);
-            long pile = rest & RowSets.first(block.pileEnd(row));
-            if (area.contains(block.lat(row), block.lon(row))) {
-                inside |= pile;
-            }
-            rest ^= pile;
+        for (long rest = doubtful ^ repeats; rest != 0; rest &= rest - 1) {
+            int header = headers + step * Long.numberOfTrailingZeros(rest);
+            inside |= test.contains(lats.degrees(data, header), lons.degrees(data, header)) ? Long.lowestOneBit(rest) : 0;
         }
-        return inside;
+        // A carry runs from each row that is inside through the repeats after it.
+        return inside | (repeats & ~(repeats + ((inside << 1) & repeats)));
     }
 }

@@ -1,0 +1,6 @@
+package dev.meander.geo;
+
+/** Tells whether a position is in some area. */
+public interface PositionTest {
+    boolean contains(double lat, double lon);
+}
