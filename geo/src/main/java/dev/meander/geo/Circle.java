@@ -29,6 +29,8 @@ public final class Circle implements Vicinity {
     private final S2Point centre;
     // A race only computes the same immutable list twice.
     private @Nullable List<Span> covering;
+    /** Negative until it is needed. */
+    private volatile long cell = -1;
 
     public Circle(double lat, double lon, double radiusMeters) {
         Geo.checkPosition(lat, lon);
@@ -38,6 +40,15 @@ public final class Circle implements Vicinity {
         this.radiusMeters = radiusMeters;
         this.cosLat = Degrees.cos(lat);
         this.centre = Geo.point(lat, lon);
+    }
+
+    private Circle(Circle concentric, double radiusMeters) {
+        Geo.checkRadius(radiusMeters);
+        this.lat = concentric.lat;
+        this.lon = concentric.lon;
+        this.radiusMeters = radiusMeters;
+        this.cosLat = concentric.cosLat;
+        this.centre = concentric.centre;
     }
 
     public double lat() {
@@ -59,12 +70,15 @@ public final class Circle implements Vicinity {
 
     @Override
     public Circle withRadius(double meters) {
-        return meters == radiusMeters ? this : new Circle(lat, lon, meters);
+        return meters == radiusMeters ? this : new Circle(this, meters);
     }
 
     /** The leaf cell of the centre. */
     public long cell() {
-        return S2CellId.fromPoint(centre).id() >>> 1;
+        if (cell < 0) {
+            cell = S2CellId.fromPoint(centre).id() >>> 1;
+        }
+        return cell;
     }
 
     /** Exactly {@link Geo#distanceMeters} from the centre. */

@@ -89,7 +89,9 @@ final class EdgeTree {
         if (Math.abs(fromSide) <= MARGIN || Math.abs(toSide) <= MARGIN) {
             return UNSURE;
         }
-        return fromSide * toSide > 0 ? 0 : toSide > 0 ? crossingLeftward(from, to, length) : crossingLeftward(to, from, length);
+        return fromSide * toSide > 0
+                ? 0
+                : toSide > 0 ? crossingLeftward(from, to, length) : crossingLeftward(to, from, length);
     }
 
     /** For a way that crosses this edge's great circle from its right to its left. */

@@ -190,6 +190,19 @@ abstract sealed class Columns extends Node permits Block {
                 : unpackIds(from, to, prefixBytes, into, at);
     }
 
+    /** Writes the lengths of these rows' values as a reply has them, and returns where they end. */
+    int copyValueLengths(int from, int to, byte[] into, int at) {
+        byte[] bytes = data;
+        int offsets = offsetAt(from);
+        int before = valueBytes(offset(from));
+        for (int i = 0; i < to - from; i++) {
+            int after = valueBytes((int) INT.get(bytes, offsets + Integer.BYTES * i));
+            Packs.putLength(into, at + Packs.LENGTH_BYTES * i, after - before);
+            before = after;
+        }
+        return at + Packs.LENGTH_BYTES * (to - from);
+    }
+
     /** Copies the tails of these rows as a reply has them, and returns where they end. */
     int copyTails(int from, int to, byte[] into, int at) {
         if (savedBytes != 0) {

@@ -120,12 +120,8 @@ final class RowWriter {
         int valuesTo = start + Packs.LENGTH_BYTES * Long.bitCount(rows);
         for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
             int from = Columns.valueBytes(block.offset(runStart(rest)));
-            int to = from;
-            for (int row = runStart(rest); row < runEnd(rest); row++, lengthTo += Packs.LENGTH_BYTES) {
-                int next = Columns.valueBytes(block.offset(row + 1));
-                Packs.putLength(buffer, lengthTo, next - to);
-                to = next;
-            }
+            int to = Columns.valueBytes(block.offset(runEnd(rest)));
+            lengthTo = block.copyValueLengths(runStart(rest), runEnd(rest), buffer, lengthTo);
             valuesTo = copy(block, from, to, valuesTo);
         }
         return valuesTo;

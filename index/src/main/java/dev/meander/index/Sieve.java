@@ -45,7 +45,8 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, Clipped
         long inside = 0;
         for (long rest = doubtful ^ repeats; rest != 0; rest &= rest - 1) {
             int header = headers + step * Long.numberOfTrailingZeros(rest);
-            inside |= test.contains(lats.degrees(data, header), lons.degrees(data, header)) ? Long.lowestOneBit(rest) : 0;
+            inside |=
+                    test.contains(lats.degrees(data, header), lons.degrees(data, header)) ? Long.lowestOneBit(rest) : 0;
         }
         // A carry runs from each row that is inside through the repeats after it.
         return inside | (repeats & ~(repeats + ((inside << 1) & repeats)));

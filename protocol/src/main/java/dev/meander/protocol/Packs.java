@@ -144,6 +144,9 @@ public final class Packs {
         Field lengths = idLengths(bytes, packing);
         int prefixBytes = prefixBytes(bytes, packing);
         int headerBytes = headerBytes(bytes, packing);
+        if (lengths.width == 0 && prefixBytes <= Long.BYTES && lengths.base <= prefixBytes + Long.BYTES) {
+            return copyShortIds(bytes, packing, (int) lengths.base - prefixBytes, tail, rows, into, start);
+        }
         int tailAt = tail;
         int at = start;
         for (int row = 0; row < rows; row++) {
@@ -152,6 +155,20 @@ public final class Packs {
             copyShort(bytes, tailAt, into, at + prefixBytes, tailBytes);
             tailAt += tailBytes;
             at += prefixBytes + tailBytes;
+        }
+        return at;
+    }
+
+    /** For ids of one length, whose prefix and tail each fit a word. */
+    private static int copyShortIds(
+            byte[] bytes, int packing, int tailBytes, int tail, int rows, byte[] into, int start) {
+        int prefixBytes = prefixBytes(bytes, packing);
+        long prefix = new Field(0, prefixBytes, prefixBytes).of(bytes, packing + PACKING_BYTES);
+        Field tails = new Field(0, tailBytes, tailBytes);
+        int at = start;
+        for (int row = 0; row < rows; row++, at += prefixBytes + tailBytes) {
+            LONG.set(into, at, prefix);
+            LONG.set(into, at + prefixBytes, tails.of(bytes, tail + tailBytes * row));
         }
         return at;
     }
