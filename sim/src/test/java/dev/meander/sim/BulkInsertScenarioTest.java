@@ -98,7 +98,7 @@ class BulkInsertScenarioTest {
         }
         meddler.stop();
         nemesis.repairAll();
-        assertThat(stage.finish()).containsKey("items_inserted_in_bulk");
+        assertThat(stage.finish().get("items_inserted_in_bulk")).isPositive();
     }
 
     static LongStream seeds() {

@@ -49,6 +49,13 @@ class HomeInsertTest {
     }
 
     @Test
+    void anItemThatAnotherInsertHasMadeIsSkipped() {
+        apply(HomeBatch.newBuilder().addAllDonePacked(insert(request(1, 1)).pending()));
+
+        assertThat(skipped(insert(request(2, 2)))).containsExactly(0);
+    }
+
+    @Test
     void aRepeatIsInDoubtUntilTheGroundHasFollowedAndThenChangesNothing() {
         Insertion first = insert(request(1, 3));
         assertThat(home.settledVersion()).isLessThan(first.receipt().getVersion());

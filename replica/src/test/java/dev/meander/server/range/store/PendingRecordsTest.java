@@ -36,6 +36,17 @@ class PendingRecordsTest implements Changes.Target {
         assertThat(disk).isEmpty();
     }
 
+    @Test
+    void aPackedChangeGoesOnceItHasBeenUnpacked() {
+        Change first = Change.newBuilder().setVersion(5).build();
+        Change packed = first.toBuilder().setItemCount(2).build();
+        checkpoint(packed);
+        checkpoint(packed);
+
+        checkpoint(first);
+        assertThat(PendingRecords.read(disk)).isEqualTo(Map.of(RANGE, List.of(first)));
+    }
+
     /** Gives the changes that stay in the replica's own record. */
     private List<Change> checkpoint(Change... all) {
         Changes changes = new Changes();
