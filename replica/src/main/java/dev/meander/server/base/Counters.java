@@ -85,6 +85,7 @@ public final class Counters {
         add(event, 1);
     }
 
+    @SuppressWarnings("EnumOrdinal") // likewise
     public long get(Event event) {
         return counts[event.ordinal()].sum();
     }

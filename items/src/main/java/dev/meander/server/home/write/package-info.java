@@ -4,6 +4,8 @@
  * <em>arrive</em> at its new key, has it <em>depart</em> from its old key, and acknowledges. The leader also says where
  * items are ({@code LocateService}) and deletes those that have expired ({@code Expirer}, {@code ExpiryClock}).
  *
+ * <p>An import's new items take the same steps, thousands together: see {@code BulkInsert}.
+ *
  * <p>Invariant: a departure begins only when its arrival is complete. So at every moment some range shows the item, at
  * every replica that may answer.
  *
