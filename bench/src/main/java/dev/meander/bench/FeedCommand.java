@@ -33,6 +33,10 @@ import picocli.CommandLine.Option;
 final class FeedCommand implements Callable<Integer> {
     private static final String LAYER = "bench-feed-probes";
     private static final int PROBES = 100;
+
+    /** For so long the backlog is read over and over. */
+    private static final long BACKLOG_NANOS = 3_000_000_000L;
+
     private static final int ONE_FAR_MOVE_IN = 20;
 
     @Mixin
@@ -79,7 +83,11 @@ final class FeedCommand implements Callable<Integer> {
             String start = client.changes(Feed.ofAllLayers()).cursor();
             Digest live = follow(client, start);
             long began = System.nanoTime();
-            Digest again = readAgain(client, start, live.count);
+            int readings = 0;
+            long differing = 0;
+            for (; System.nanoTime() - began < BACKLOG_NANOS; readings++) {
+                differing += readAgain(client, start, live.count).hash == live.hash ? 0 : 1;
+            }
             double seconds = (System.nanoTime() - began) / 1e9;
             client.dropLayer(LAYER);
 
@@ -88,7 +96,7 @@ final class FeedCommand implements Callable<Integer> {
                     (version, at) -> delays.recordValue(Math.max(0, givenNanos.getOrDefault(version, at) - at)));
             long wrong = Sets.difference(acknowledgedNanos.keySet(), givenNanos.keySet())
                             .size()
-                    + (live.hash == again.hash ? 0L : 1L);
+                    + differing;
             Map<String, Object> figures = new LinkedHashMap<>();
             figures.put("changes", live.count);
             figures.put("checked", delays.getTotalCount());
@@ -96,7 +104,7 @@ final class FeedCommand implements Callable<Integer> {
             figures.put("event_p50_ms", delays.getValueAtPercentile(50) / 1e6);
             figures.put("event_p99_ms", delays.getValueAtPercentile(99) / 1e6);
             figures.put("event_max_ms", delays.getMaxValue() / 1e6);
-            figures.put("backlog_changes_per_s", Math.round(again.count / seconds));
+            figures.put("backlog_changes_per_s", Math.round(readings * (double) live.count / seconds));
             output.print(figures);
             return wrong == 0 ? 0 : 1;
         }

@@ -135,6 +135,17 @@ class FeedScenarioTest {
     }
 
     @Test
+    void aCursorPastTheRetentionExpiresWithoutWaitingForADeadServer() {
+        Stage stage = twoCities(12, 3, Map.of("history.retention-ms", "5000"));
+        Follower absent = follow(stage, false);
+        bounce(stage, 2);
+        stage.cluster.machines.getLast().stop(false);
+        stage.world.runFor(8 * SECONDS);
+
+        assertThat(absent.catchUp()).hasMessageContaining("no server has the history");
+    }
+
+    @Test
     void aRangeWithoutAMajorityFailsTheFeedButNotOneOfOtherGround() {
         Stage stage = twoCities(6, 9, Map.of("merge.after-ms", "3600000", "repair.after-ms", "3600000"));
         Follower follower = follow(stage, false);

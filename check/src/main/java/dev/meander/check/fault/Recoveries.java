@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ObjectArrays;
 import dev.meander.check.fault.Outages.Target;
+import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Loss;
 import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Recorder;
@@ -158,6 +159,7 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
             try {
                 JsonNode report =
                         Commands.report(rig.cluster, "recover", ObjectArrays.concat(consent, options, String.class));
+                recorder.add(new Event.Recovery(start, recorder.now()));
                 judge(target, report);
                 return new Recovered(plan, start, report);
             } catch (LaunchException e) {

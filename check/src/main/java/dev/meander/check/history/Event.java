@@ -125,6 +125,9 @@ public sealed interface Event {
 
     record Fault(String kind, String detail, long start, long end) implements Event {}
 
+    /** One run of {@code meander recover} that brought ranges back. */
+    record Recovery(long start, long end) implements Event {}
+
     /** From start to end the cluster was healthy, and nothing was done to it. */
     record Calm(long start, long end) implements Event {}
 

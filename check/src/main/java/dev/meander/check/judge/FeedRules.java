@@ -17,7 +17,6 @@ import dev.meander.check.history.Event.Write;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.judge.Life.State;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Judges the pages of one chain of cursors. */
 final class FeedRules {
     private static final double RIM_METERS = 0.001;
-
-    /** For how long after its loss was accepted a recovery may still be mending. */
-    private static final long RECOVERY_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final History history;
     private final Verdicts verdicts;
@@ -79,8 +75,8 @@ final class FeedRules {
     }
 
     private boolean mayHaveExpired(long since, Call call) {
-        return losses.stream()
-                .anyMatch(loss -> loss.since() <= call.end() && loss.accepted() + RECOVERY_NANOS >= since);
+        return history.all(Event.Recovery.class).stream()
+                .anyMatch(run -> run.start() <= call.end() && run.end() >= since);
     }
 
     private void take(Given change, Call call) {

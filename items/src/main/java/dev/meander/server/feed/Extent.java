@@ -170,6 +170,9 @@ final class Extent {
     }
 
     private HistoryReply.Miss.Builder miss(Span span) {
-        return reply.addMissesBuilder().setIndex(index).setSpan(Wire.of(span));
+        return reply.addMissesBuilder()
+                .setIndex(index)
+                .setSpan(Wire.of(span))
+                .setTrimmed(request.getAfter() < replicas.history.coverage().trimmed());
     }
 }

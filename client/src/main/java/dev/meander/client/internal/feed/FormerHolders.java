@@ -7,7 +7,6 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.Server;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param named the nodes that may have it
  * @param lacking those that never will
  * @param asked those that have not given it in this turn
+ * @param outdated whether some server has deleted its history of that time. Nobody then waits for one that is down.
  */
-record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, ImmutableSet<Long> asked) {
-    static FormerHolders of(List<Long> nodes) {
-        return new FormerHolders(ImmutableSet.copyOf(nodes), ImmutableSet.of(), ImmutableSet.of());
+record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, ImmutableSet<Long> asked, boolean outdated) {
+    static FormerHolders of(HistoryReply.Miss miss) {
+        return new FormerHolders(
+                ImmutableSet.copyOf(miss.getHoldersList()), ImmutableSet.of(), ImmutableSet.of(), miss.getTrimmed());
     }
 
     /** Null when all have been asked, or are down. */
@@ -42,15 +43,16 @@ record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, Immut
         return new FormerHolders(
                 Sets.union(named, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
                 miss.getLacking() ? Sets.union(lacking, node).immutableCopy() : lacking,
-                Sets.union(asked, node).immutableCopy());
+                Sets.union(asked, node).immutableCopy(),
+                outdated || miss.getTrimmed());
     }
 
     FormerHolders again() {
-        return new FormerHolders(named, lacking, lacking);
+        return new FormerHolders(named, lacking, lacking, outdated);
     }
 
     boolean areExhausted(ClusterMap map) {
-        return left(map).findAny().isEmpty();
+        return left(map).noneMatch(node -> !outdated || asked.contains(node));
     }
 
     String names(ClusterMap map) {

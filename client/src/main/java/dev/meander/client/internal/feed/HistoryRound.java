@@ -1,5 +1,7 @@
 package dev.meander.client.internal.feed;
 
+import com.google.common.math.IntMath;
+import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Operation;
@@ -57,6 +59,8 @@ final class HistoryRound extends Operation {
         /** Null unless their leader lacks their history. */
         final @Nullable FormerHolders holders;
 
+        boolean refused;
+
         Part(Span span, LeaderSearch search, @Nullable FormerHolders holders) {
             this.span = span;
             this.search = search;
@@ -94,6 +98,11 @@ final class HistoryRound extends Operation {
         this.done = done;
         this.through = question.getUntil();
         ground.forEach(span -> unasked.add(new Part(span, new LeaderSearch(cluster.peers), null)));
+    }
+
+    /** Nobody waits for a backlog by the millisecond, so its pages are larger than a search's. */
+    static int pageBytes(ClientOptions options) {
+        return IntMath.saturatedMultiply(options.pageBytes(), 4);
     }
 
     @Override
@@ -135,7 +144,7 @@ final class HistoryRound extends Operation {
                     span.equals(whole.span) ? whole : new Part(span, new LeaderSearch(cluster.peers), whole.holders);
             Peer peer = part.holders != null
                     ? part.holders.next(part.search, now)
-                    : route == null ? null : part.search.next(route, now);
+                    : route == null ? null : leaderOf(part, route, now);
             if (peer != null) {
                 shares.computeIfAbsent(new Target(peer, part.holders != null), key -> new ArrayList<>())
                         .add(part);
@@ -144,6 +153,12 @@ final class HistoryRound extends Operation {
             }
             from = span.end();
         }
+    }
+
+    /** A search decodes the route, which is too slow for each of many thousands in every round. */
+    private static @Nullable Peer leaderOf(Part part, Route route, long now) {
+        Peer named = part.refused ? null : part.search.reach(route.leader(), now);
+        return named != null ? named : part.search.next(route, now);
     }
 
     private void rest(Part part, @Nullable Route route) {
@@ -168,7 +183,7 @@ final class HistoryRound extends Operation {
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))
                 .setPageBytes(Math.min(
-                        options.pageBytes(), (int) Math.min(MAX_BYTES, options.maxAnswerBytes() / 4) / servers))
+                        pageBytes(options), (int) Math.min(MAX_BYTES, options.maxAnswerBytes() / 4) / servers))
                 .setPast(target.past);
         parts.forEach(part -> request.addSpans(Wire.of(part.span)));
         Ask ask = new Ask(target.peer, parts);
@@ -238,7 +253,7 @@ final class HistoryRound extends Operation {
         } else if (miss.getLacking()) {
             // They may have applied more than is complete.
             through = Math.min(through, miss.getHasFrom());
-            unasked.add(new Part(span, part.search, FormerHolders.of(miss.getHoldersList())));
+            unasked.add(new Part(span, part.search, FormerHolders.of(miss)));
         } else {
             led.remove(span);
             seekLeader(span.equals(part.span) ? part : new Part(span, new LeaderSearch(cluster.peers), null), ask.peer);
@@ -272,6 +287,7 @@ final class HistoryRound extends Operation {
     }
 
     private void seekLeader(Part part, Peer refuser) {
+        part.refused = true;
         Route route = cluster.map.route(part.span.start());
         if (route != null) {
             part.search.refusedBy(refuser, route);

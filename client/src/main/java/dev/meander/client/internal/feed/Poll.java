@@ -6,6 +6,8 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
 import java.time.Duration;
@@ -66,13 +68,21 @@ public final class Poll {
                 started -> round(feed.request(0).setAtLeast(started.newest()).setUntil(started.newest()), closed -> {
                     position.setCluster(scope.cluster.calls.cluster())
                             .setTime(closed.through())
-                            .setEpoch(started.epoch());
+                            .setEpoch(Math.max(started.epoch(), lastRecovery()));
                     if (snapshot) {
                         Snapshot.begin(scope, position, this::resume);
                     } else {
                         finish(false);
                     }
                 }));
+    }
+
+    /** Of any ground: a range takes a neighbour's epoch when the two merge. */
+    private long lastRecovery() {
+        return scope.cluster.map.routes(Span.GROUND).stream()
+                .mapToLong(route -> Ids.epochOf(route.generation()))
+                .max()
+                .orElse(0);
     }
 
     private void resume() {

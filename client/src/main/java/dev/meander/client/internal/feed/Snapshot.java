@@ -103,7 +103,7 @@ final class Snapshot {
         ScanRequest question = ScanRequest.newBuilder()
                 .setHomes(Wire.of(feed.homes()))
                 .addAllLayers(feed.layers())
-                .setPageBytes(scope.options.pageBytes())
+                .setPageBytes(HistoryRound.pageBytes(scope.options))
                 .setLimit(page.room())
                 .build();
         ScanReply before = ScanReply.newBuilder()

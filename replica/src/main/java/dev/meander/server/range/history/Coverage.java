@@ -37,6 +37,11 @@ public final class Coverage {
         keep(saved.getTenuresList());
     }
 
+    /** Records up to this time may have been deleted. */
+    public long trimmed() {
+        return trimmed;
+    }
+
     /** The tenures that make up these keys, which must be a replica's. Each is cut to what is left of it. */
     public List<Tenure> current(Span keys) {
         List<Tenure> tenures = new ArrayList<>();
