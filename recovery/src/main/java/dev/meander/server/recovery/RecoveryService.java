@@ -252,20 +252,20 @@ public final class RecoveryService {
     private void borrow(RecoveryRequest request, Consumer<Message.Builder> reply) {
         RecoveryRequest.Borrow borrow = request.getBorrow();
         Span span = new Span(Wire.key(request.getKey()), Wire.key(borrow.getEnd()));
-        if (isErased(borrow.getSource())) {
-            reply.accept(Message.newBuilder()
-                    .setFailure(Wire.failure(
-                            Failure.Code.CONFLICT,
-                            COPY_ERASED,
-                            "its copy of range " + borrow.getSource().getRange().getId() + " has been erased")));
-            return;
-        }
+        Copy copy = borrow.getSource();
+        Failure erased = Wire.failure(
+                Failure.Code.CONFLICT,
+                COPY_ERASED,
+                "its copy of range " + copy.getRange().getId() + " has been erased");
+        // It can be erased at any time up to the end of the read.
+        Consumer<Message.Builder> checked =
+                outcome -> reply.accept(isErased(copy) ? Message.newBuilder().setFailure(erased) : outcome);
         Set<Long> versions = Set.copyOf(borrow.getVersionsList());
         rebuild(
-                borrow.getSource(),
+                copy,
                 span,
-                reply,
-                built -> SetAsideSearch.pageOf(built, span, versions, page -> answer(page, reply)));
+                checked,
+                built -> SetAsideSearch.pageOf(built, span, versions, page -> answer(page, checked)));
     }
 
     private boolean isErased(Copy copy) {
