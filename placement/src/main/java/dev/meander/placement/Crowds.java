@@ -15,7 +15,7 @@ import java.util.List;
 final class Crowds {
     /** A server is short if it has no room for its crowds to grow by this share. */
     private static final double GROWTH = 0.25;
-    /** A taker must be less busy than the giver by this much. If all are saturated, spreading would only add to that. */
+    /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
     private static final double LEAST_GAP = 0.15;
     /** A taker ends up with at most this share of the crowds that the giver had, so that noise cannot undo the step. */
     private static final double MOST_TAKEN = 0.8;
@@ -77,15 +77,16 @@ final class Crowds {
                 .sorted(Comparator.comparingInt(piece -> piece.index))
                 .toList();
         List<Piece> half = lighterHalf(crowd, site);
+        double busiestTaker = busy[site.index] - LEAST_GAP;
         if (load(half, site) < (1 - MOST_TAKEN) * loads[site.index]) {
             crowd.stream().max(Comparator.comparingDouble(Piece::work)).ifPresent(this::split);
-        } else if (handOver(half, site)) {
+        } else if (handOver(half, site, busiestTaker)) {
             // The other replicas go too, or they would soon be short themselves, and each cut the crowd differently.
             half.stream()
                     .flatMap(piece -> piece.goal.stream().filter(piece.now::contains))
                     .distinct()
                     .toList()
-                    .forEach(other -> handOver(half, other));
+                    .forEach(other -> handOver(half, other, busiestTaker));
         }
     }
 
@@ -105,12 +106,12 @@ final class Crowds {
         return before < whole / 2 ? crowd.subList(0, cut) : crowd.subList(cut, crowd.size());
     }
 
-    private boolean handOver(List<Piece> half, Site giver) {
+    private boolean handOver(List<Piece> half, Site giver, double busiestTaker) {
         List<Piece> part =
                 half.stream().filter(piece -> piece.goal.contains(giver)).toList();
         Traffic traffic = traffic(part);
         Site taker = sites.staying.stream()
-                .filter(site -> busy[site.index] + LEAST_GAP <= busy[giver.index]
+                .filter(site -> busy[site.index] <= busiestTaker
                         && loads[site.index] + policy.load(traffic, site.cores) <= MOST_TAKEN * loads[giver.index]
                         && part.stream().allMatch(piece -> site.canReplace(giver, piece.goal)))
                 .min(Comparator.comparingDouble(

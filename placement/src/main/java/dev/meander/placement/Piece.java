@@ -30,6 +30,8 @@ final class Piece {
     final double stored;
     /** It has been {@link Policy#WARM} too lately to merge. */
     final boolean warm;
+    /** It was warm a moment ago, and is not now. */
+    private final boolean inLull;
     /** It has enough traffic to hold a crowd. */
     private final boolean loaded;
     /** The traffic that it is placed by. */
@@ -62,6 +64,7 @@ final class Piece {
         stored = policy.fullness(
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
         warm = state.coldMillis() < policy.mergeMillis();
+        inLull = warm && state.coldMillis() < state.ageMillis() && policy.heat(state.load()) <= Policy.WARM;
         loaded = warm || policy.load(state.lasting(), 1) > Policy.LEAST_CROWD_LOAD;
         pinned = state.recentMoves() > RESTLESS_MOVES;
         Members members = range.getMembers();
@@ -86,7 +89,8 @@ final class Piece {
         surgeWork = loaded ? Math.max(0, state.lasting().work() - explained) : 0;
         Traffic calm = state.usual().worth(calmWork);
         searches = calm.readMicros();
-        pinned |= isCrowded() || (warm && state.usual().work() > explained) || isBeingMeasured();
+        boolean dense = Math.max(state.usual().work(), Traffic.of(state.load()).work()) > explained;
+        pinned |= isCrowded() || (warm && dense) || inLull || isBeingMeasured();
         traffic = isCrowded() ? state.lasting() : calm;
     }
 
