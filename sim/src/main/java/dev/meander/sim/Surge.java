@@ -63,9 +63,10 @@ final class Surge {
 
     /**
      * @param lastMove in seconds after the crowd reached its height
-     * @param servers those that hold the crowd in the end
+     * @param asked the 99th percentile of the servers that a search of a kilometre asked at the stadium
+     * @param slowdown that of the time of the searches there, against that in calm
      */
-    record Outcome(long failed, int lastMove, long servers) {}
+    record Outcome(long failed, int lastMove, long asked, double slowdown) {}
 
     /** One sort of call. Each counts in the second in which it ends. */
     private final class Flow {
@@ -114,6 +115,9 @@ final class Surge {
     private final World world;
     private final SimCluster cluster;
     private final int servers;
+    /** Multiplies the prices, and divides the calm load and the items, so that a run is that much quicker. */
+    private final int slowness;
+
     private final Crowd crowd;
     private final List<String> twists;
     private final PrintStream out;
@@ -132,6 +136,7 @@ final class Surge {
         this.crowd = crowd;
         this.twists = twists;
         this.out = out;
+        slowness = twists.contains("slow") ? 5 : 1;
         world = new World(seed, null);
         // A range is full with 4,000 bikes, or with the whole crowd, which has no values: about the real proportions.
         // Its copy takes as long as that of a real one.
@@ -144,7 +149,7 @@ final class Surge {
                 .limit(servers)
                 .toList();
         places = Stream.generate(() -> world.pick(towns).place())
-                .limit((long) servers * ITEMS_PER_SERVER)
+                .limit((long) servers * ITEMS_PER_SERVER / slowness)
                 .toList();
         stadiums = towns.stream()
                 .limit(twists.contains("three") ? 3 : 1)
@@ -179,8 +184,8 @@ final class Surge {
             }
             boolean left = twists.contains("leave") && sinceHeight() >= LEAVING;
             double strength = left ? 0 : Math.clamp((second + 0.5) / crowd.rampSeconds, 0, 1);
-            calmQueries.offerForOneSecond(servers * QUERIES_PER_SERVER);
-            calmWrites.offerForOneSecond(servers * WRITES_PER_SERVER);
+            calmQueries.offerForOneSecond((double) servers * QUERIES_PER_SERVER / slowness);
+            calmWrites.offerForOneSecond((double) servers * WRITES_PER_SERVER / slowness);
             crowdQueries.offerForOneSecond(strength * crowd.queries);
             crowdWrites.offerForOneSecond(strength * crowd.writes);
             out.printf("%6d %8.0f", second, strength * crowd.writes);
@@ -196,7 +201,12 @@ final class Surge {
                 asked.getValueAtPercentile(99),
                 moves() - movesBefore,
                 lastMove);
-        return new Outcome(reasons.size(), lastMove, holders(cell()));
+        return new Outcome(
+                reasons.size(),
+                lastMove,
+                asked.getValueAtPercentile(99),
+                (double) crowdQueries.surgeMicros.getValueAtPercentile(99)
+                        / calmQueries.calmMicros.getValueAtPercentile(99));
     }
 
     private int sinceHeight() {
@@ -223,10 +233,10 @@ final class Surge {
         cluster.network.setWeather(new SimNetwork.Weather(MILLIS, 0, 0));
         for (Machine machine : cluster.machines) {
             Computer computer = machine.computer;
-            computer.processor.setPrices((oneCore ? 130 : 50) * MICROS, oneCore ? 8 : 2);
-            computer.processor.setLogPrice(oneCore ? 0 : 80);
-            computer.queryProcessor.setPrices(50 * MICROS, 2);
-            computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS, oneCore ? 0 : 6);
+            computer.processor.setPrices((oneCore ? 130 : 50) * MICROS * slowness, oneCore ? 8 : 2);
+            computer.processor.setLogPrice(oneCore ? 0 : 80L * slowness);
+            computer.queryProcessor.setPrices(50 * MICROS * slowness, 2);
+            computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS * slowness, oneCore ? 0 : 6);
         }
     }
 
