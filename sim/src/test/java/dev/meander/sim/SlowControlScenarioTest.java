@@ -4,6 +4,8 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.sim.cluster.Machine;
@@ -13,6 +15,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowControlScenarioTest {
     @Test
@@ -41,6 +45,33 @@ class SlowControlScenarioTest {
                 10,
                 () -> stage.cluster.running().stream()
                         .anyMatch(machine -> machine.host().leadsControl()));
+    }
+
+    /** At these prices one pass over all reports takes 2 s or 3.6 s, and a report is due every 0.5 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7})
+    void aSlowLeaderIsSentLittleButOneReportAtATimeFromEachServer(int priceMillis) {
+        Stage stage = new Stage(2, 255, Map.of());
+        Machine leader = stage.leader(Key.CONTROL);
+        Multiset<String> sent = TreeMultiset.create();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (message.getControl().hasReport()) {
+                sent.add(to == leader.computer ? "reports" : "stray reports");
+            } else if (to == leader.computer && (message.hasControl() || message.hasStep())) {
+                sent.add("greetings and pings");
+            } else if (message.getControlReply().hasReport()) {
+                sent.add("answers");
+            }
+        });
+        stage.cluster
+                .holders(stage.cluster.rangeOf(Key.CONTROL))
+                .forEach(machine -> machine.computer.processor.setPrices(priceMillis * MILLIS, 0));
+        stage.world.runFor(20 * SECONDS);
+
+        assertThat(leader.host().leadsControl()).isTrue();
+        assertThat(sent.count("stray reports")).isLessThan(sent.count("answers") / 20);
+        assertThat(sent.count("reports")).isLessThanOrEqualTo(sent.count("answers") + 255);
+        assertThat(sent.count("greetings and pings")).isLessThan(sent.count("answers") / 4);
     }
 
     @Test

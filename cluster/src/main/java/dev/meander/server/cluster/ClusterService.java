@@ -41,8 +41,8 @@ public final class ClusterService {
         route = new ControlRoute(host, this::answerHere);
         stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
         reporter = new Reporter(host, route, stalls);
-        membership = new Membership(host, reporter::serversUp);
         gossip = new Gossip(host);
+        membership = new Membership(host, reporter::serversUp, gossip::isInTouch);
         reports = new ReportQueue(host.loop());
     }
 
@@ -91,7 +91,8 @@ public final class ClusterService {
             execute(request.getOrders());
         } else if (request.getJoin().getCluster() != 0) {
             JoinRequest greeting = request.getJoin();
-            reply.accept(answered(ControlReply.newBuilder().setJoin(membership.greeted(greeting))));
+            reply.accept(answered(ControlReply.newBuilder()
+                    .setJoin(membership.greeted(greeting).setAnsweredCallAgeMs(route.answeredCallAgeMillis()))));
         } else if (request.getDirect() && request.hasReport()) {
             reports.add(() -> answerHere(request, reply));
         } else if (request.getDirect()) {

@@ -1,6 +1,9 @@
 package dev.meander.server.cluster;
 
 import dev.meander.server.transport.Detour;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Failure;
+import dev.meander.wire.JoinRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
@@ -12,13 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Carries this server's calls to one leader of the control range, and seeks a detour while that is silent. */
+/**
+ * Carries this server's calls to one leader of the control range. While that is silent, it seeks a detour through
+ * servers whose later calls have been answered. A leader that is only behind has answered none, so it is sent nothing more.
+ */
 final class ControlLink implements Detour.Traveller {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int SLOW_DELAYS = 4;
 
     /** In one round of all servers, unless there are more servers than this. */
-    private static final int PINGS_OF_ALL = 128;
+    private static final int QUESTIONS_OF_ALL = 128;
 
     private record Call(Message request, long deadlineNanos, Consumer<Message> onReply) {}
 
@@ -52,16 +57,42 @@ final class ControlLink implements Detour.Traveller {
         long now = host.loop().nanos();
         detour.tick(now);
         if (isSilent() && now >= seekNanos) {
-            seekNanos = now + Math.min(now - owedNanos, Timing.silence(host.map()));
-            someRelays().forEach(relay -> detour.seek(List.of(relay)));
+            seekNanos = now + Math.min((now - owedNanos) / 2, Timing.silence(host.map()));
+            someRelays().forEach(this::seekIfOvertakenBy);
         }
+    }
+
+    /** Another server leads now, so the calls that wait here had better go there. */
+    void abandon() {
+        Message failure = Replies.failed(Failure.Code.IN_DOUBT, "the control range has another leader");
+        awaited.values().forEach(call -> host.loop().execute(() -> call.onReply.accept(failure)));
+        awaited.clear();
+    }
+
+    private void seekIfOvertakenBy(Server relay) {
+        long askedNanos = host.loop().nanos();
+        JoinRequest.Builder greeting = JoinRequest.newBuilder().setCluster(host.cluster());
+        host.calls()
+                .call(
+                        relay.getAddress(),
+                        Message.newBuilder()
+                                .setControl(ControlRequest.newBuilder().setJoin(greeting)),
+                        Timing.CALL,
+                        reply -> {
+                            // A server of 0.4.0 gives no age, and so is tried.
+                            long sentNanos = askedNanos
+                                    - reply.getControlReply().getJoin().getAnsweredCallAgeMs() * Timing.MILLI;
+                            if (reply.hasControlReply() && sentNanos - delayNanos > owedNanos) {
+                                detour.seek(List.of(relay.getId()));
+                            }
+                        });
     }
 
     /**
      * At random: all servers find a dead leader silent at once, and would swamp its followers during their election.
      * Every other time those of a third zone come first, as the link between two whole zones may be broken.
      */
-    private List<Long> someRelays() {
+    private List<Server> someRelays() {
         Server self = host.self();
         Server far = host.map().server(leader);
         List<Server> others = new ArrayList<>(host.map().servers());
@@ -73,8 +104,7 @@ final class ControlLink implements Detour.Traveller {
             others.sort(Comparator.comparing(other -> ends.contains(other.getZone())));
         }
         return others.stream()
-                .limit(Math.max(1, PINGS_OF_ALL / Math.max(1, others.size())))
-                .map(Server::getId)
+                .limit(Math.max(1, QUESTIONS_OF_ALL / Math.max(1, others.size())))
                 .toList();
     }
 
@@ -85,10 +115,10 @@ final class ControlLink implements Detour.Traveller {
         }
     }
 
-    /** Soon enough for a report to go round before this server counts as down, unless the leader is slow and pings would slow it more. */
+    /** Soon enough for a report to go round before this server counts as down. */
     @Override
     public boolean isSilent() {
-        return owedNanos < host.loop().nanos() - Math.max(Timing.detour(host.map()), SLOW_DELAYS * delayNanos);
+        return owedNanos < host.loop().nanos() - Timing.report(host.map()) - delayNanos;
     }
 
     @Override

@@ -27,6 +27,9 @@ final class ControlRoute {
     private long hintedLeader;
     private long guess;
 
+    /** When the last call was sent that a leader has answered. */
+    private long answeredNanos = Long.MIN_VALUE / 2;
+
     /** To the leader that the map names, unless that is this server. */
     private @Nullable ControlLink link;
 
@@ -64,7 +67,16 @@ final class ControlRoute {
 
     /** Gets exactly one reply, possibly before it returns. Every control request is safe to repeat. */
     void call(ControlRequest request, Consumer<Message> onReply) {
-        attempt(request.toBuilder().setDirect(true).build(), ATTEMPTS, onReply);
+        long sentNanos = host.loop().nanos();
+        attempt(request.toBuilder().setDirect(true).build(), ATTEMPTS, reply -> {
+            answeredNanos = reply.hasFailure() ? answeredNanos : Math.max(answeredNanos, sentNanos);
+            onReply.accept(reply);
+        });
+    }
+
+    /** Of the last call that a leader has answered, from its sending. */
+    long answeredCallAgeMillis() {
+        return Math.min(Integer.MAX_VALUE, host.loop().nanos() / Timing.MILLI - answeredNanos / Timing.MILLI);
     }
 
     private void attempt(ControlRequest request, int left, Consumer<Message> onReply) {
@@ -82,18 +94,21 @@ final class ControlRoute {
         Message.Builder message = Message.newBuilder().setControl(request);
         // A status has an answer without the control range, which must come while its client still waits.
         long timeout = request.hasStatus() ? Timing.CALL : Timing.call(host.map());
+        long leader = hintedLeader;
         Consumer<Message> onAnswer = reply -> {
             // What a relay says in the leader's place is no verdict.
             if (!reply.hasFailure() || (!Detour.isLost(reply) && isVerdict(reply.getFailure()))) {
                 onReply.accept(reply);
                 return;
             }
-            guess = others.get((index + 1) % others.size()).getId();
+            if (leader == hintedLeader) {
+                guess = others.get((index + 1) % others.size()).getId();
+            }
             reply.getFailure().getHintsList().forEach(host.map()::learn);
             attempt(request, left - 1, onReply);
         };
         if (link != null && others.get(index).getId() == hintedLeader) {
-            link.call(message, timeout, onAnswer);
+            link.call(message, request.hasReport() ? Timing.reportCall(host.map()) : timeout, onAnswer);
         } else {
             host.calls().call(others.get(index).getAddress(), message, timeout, onAnswer);
         }
@@ -119,6 +134,9 @@ final class ControlRoute {
         if (leader != hintedLeader) {
             hintedLeader = leader;
             guess = leader;
+            if (link != null) {
+                link.abandon();
+            }
             link = leader == 0 || leader == host.self().getId() ? null : new ControlLink(host, leader);
         }
     }

@@ -28,6 +28,7 @@ final class Gossip {
 
     private final Map<Long, Long> shunnedUntil = new HashMap<>();
     private long reviewNanos;
+    private long inTouchUntilNanos = Long.MIN_VALUE;
     private int chosenAmong;
 
     private static final class Peer {
@@ -44,6 +45,11 @@ final class Gossip {
 
     Gossip(Host host) {
         this.host = host;
+    }
+
+    /** Whether some peer has answered lately. */
+    boolean isInTouch() {
+        return host.loop().nanos() < inTouchUntilNanos;
     }
 
     void tick() {
@@ -75,6 +81,7 @@ final class Gossip {
         MapReply reply = message.getMapReply();
         host.map().learn(reply);
         peer.failures = 0;
+        inTouchUntilNanos = now + Timing.SILENCE;
         peer.next = MapRequest.newBuilder()
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -25,6 +26,7 @@ final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final int MAX_GREETED = 8;
     private static final int GREETINGS_PER_ROUND = 400;
+    private static final int GREETERS_PER_SEED = 8;
     /** A cluster that turns up at a join address later than this is the newcomer, and we are not. */
     private static final long SUSPICION_NANOS = 30 * Timing.SECOND;
 
@@ -33,6 +35,7 @@ final class Membership {
 
     private final Host host;
     private final IntSupplier serversUp;
+    private final BooleanSupplier hasGossip;
     private final List<String> seeds;
     /** The addresses that the seeds were last known to stand for. */
     private final Map<String, List<String>> resolved = new HashMap<>();
@@ -53,7 +56,8 @@ final class Membership {
     /** It has moved, and no seed has heard of that yet. */
     private boolean unannounced;
 
-    Membership(Host host, IntSupplier serversUp) {
+    Membership(Host host, IntSupplier serversUp, BooleanSupplier hasGossip) {
+        this.hasGossip = hasGossip;
         this.host = host;
         this.serversUp = serversUp;
         seeds = new ArrayList<>(host.config().join());
@@ -83,7 +87,10 @@ final class Membership {
         boolean due = !stopped && waiting == 0 && host.loop().nanos() >= dueNanos;
         belongs |= host.loop().nanos() - startNanos > SUSPICION_NANOS;
         if (due && (!belongs || serversUp.getAsInt() == 0)) {
-            greet();
+            dueNanos = host.loop().nanos() + 2 * Timing.report(host.map());
+            if (!mayLeaveGreetingToOthers()) {
+                greet();
+            }
         }
         if (greeted && !stopped) {
             checkOwnRecord();
@@ -94,8 +101,19 @@ final class Membership {
         return greeted && !stopped;
     }
 
+    /** A server with gossip greets only for the seeds' sake, and one of those may be a leader that is behind already. */
+    private boolean mayLeaveGreetingToOthers() {
+        int enough = GREETERS_PER_SEED * Math.max(1, seeds.size());
+        int servers = host.map().serverCount();
+        return belongs
+                && !unannounced
+                && hasGossip.getAsBoolean()
+                && servers > enough
+                && host.loop().random().nextInt(servers) >= enough;
+    }
+
     /** Answers another server's greeting. */
-    JoinReply greeted(JoinRequest greeting) {
+    JoinReply.Builder greeted(JoinRequest greeting) {
         JoinReply.Builder reply =
                 JoinReply.newBuilder().setCluster(host.cluster()).setServersUp(serversUp.getAsInt());
         if (greeting.getCluster() == host.cluster()) {
@@ -108,7 +126,7 @@ final class Membership {
                 reply.getMapBuilder().addServers(listed);
             }
         }
-        return reply.build();
+        return reply;
     }
 
     /**
@@ -180,7 +198,6 @@ final class Membership {
         if (greeted && !known.isEmpty()) {
             addresses.add(known.get(host.loop().random().nextInt(known.size())).getAddress());
         }
-        dueNanos = host.loop().nanos() + 2 * Timing.report(host.map());
         greeted |= addresses.isEmpty();
         belongs |= seeds.isEmpty();
         List<JoinReply> fromSeeds = new ArrayList<>();

@@ -16,7 +16,11 @@ final class Timing {
     /** Keeps the reports that reach the control range's leader to 500 a second, up to 1,000 servers. */
     private static final long REPORT_PER_SERVER = 2 * MILLI;
 
-    private static final long DETOUR_PER_SERVER = 4 * REPORT_PER_SERVER;
+    /** Far more than a report costs the slowest leader that can still lead. */
+    private static final long QUEUE_PER_SERVER = 40 * MILLI;
+
+    /** Less than a link that has been replaced stays open. */
+    private static final long LONGEST_QUEUE = 25 * SECOND;
 
     private static final int SERVERS_IN_QUEUE = 50;
 
@@ -38,13 +42,9 @@ final class Timing {
         return 3 * report(map);
     }
 
-    /**
-     * After which a server seeks another way to a control leader that has not answered. If the leader is merely behind, all
-     * servers do so at once, and double its queue. So a large cluster waits as long as it can without counting as down.
-     */
-    static long detour(ClusterMap map) {
-        long latest = silence(map) - report(map) - REPORT;
-        return Math.clamp(map.serverCount() * DETOUR_PER_SERVER, report(map), latest);
+    /** For the answer to a report. Detours and the map's news end the wait for a leader that is not merely behind. */
+    static long reportCall(ClusterMap map) {
+        return Math.clamp(map.serverCount() * QUEUE_PER_SERVER, CALL, LONGEST_QUEUE);
     }
 
     /**
