@@ -2,6 +2,7 @@ package dev.meander.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.geo.Key;
@@ -241,6 +242,11 @@ public final class ClusterMap {
         List<Server> changed = new ArrayList<>();
         Iterables.filter(log.after(since), Listed.class).forEach(listed -> changed.add(listed.server));
         return changed;
+    }
+
+    /** Likewise. */
+    public synchronized List<Route> routesSince(long since) {
+        return ImmutableList.copyOf(Iterables.filter(log.after(since), Route.class));
     }
 
     /** Without those that are gone. */

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Measures the servers over one stretch of a run. Processor time is real; all other time is simulated. */
 final class Meter {
@@ -25,6 +26,7 @@ final class Meter {
      * @param leaderPeak the same for its worst second
      * @param longestMillis the same for its longest task
      * @param replicas the most that any server held
+     * @param bytesByKind the messages of all servers and clients
      */
     record Reading(
             String phase,
@@ -38,7 +40,8 @@ final class Meter {
             double leaderPeak,
             double longestMillis,
             int replicas,
-            double heapMegabytes) {
+            double heapMegabytes,
+            Map<String, LongSummaryStatistics> bytesByKind) {
         static final String HEADING = "%-20s %8s %7s %10s %10s %10s %10s %12s %12s %12s %10s %12s %10s"
                 .formatted(
                         "phase",
@@ -57,7 +60,7 @@ final class Meter {
 
         @Override
         public String toString() {
-            return "%-20s %8.1f %7d %10.0f %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f %12d %10.1f"
+            return "%-20s %8.1f %7d %10.0f %10.0f %10.0f %10d %12.2f %12.3f %12.3f %10.1f %12d %10.1f%n    %s"
                     .formatted(
                             phase,
                             seconds,
@@ -71,13 +74,26 @@ final class Meter {
                             leaderPeak,
                             longestMillis,
                             replicas,
-                            heapMegabytes);
+                            heapMegabytes,
+                            traffic());
+        }
+
+        private String traffic() {
+            return bytesByKind.entrySet().stream()
+                    .filter(kind -> kind.getValue().getCount() > seconds)
+                    .map(kind -> "%s %.0f (%.0f)"
+                            .formatted(
+                                    kind.getKey(),
+                                    kind.getValue().getCount() / seconds,
+                                    kind.getValue().getSum() / seconds / 1000))
+                    .collect(Collectors.joining(", ", "messages (kB) a second: ", ""));
         }
     }
 
     private final SimCluster cluster;
     private final World world;
     private final long start;
+    private final MessageCounts messages;
     private final Map<Computer, Long> sentBefore = new HashMap<>();
     private final Map<Computer, Long> cpuBefore = new HashMap<>();
     private int links;
@@ -91,6 +107,7 @@ final class Meter {
         this.cluster = cluster;
         this.world = cluster.world;
         this.start = world.now();
+        this.messages = new MessageCounts(cluster);
         for (Machine machine : cluster.machines) {
             sentBefore.put(machine.computer, machine.computer.sentMessages());
             cpuBefore.put(machine.computer, machine.computer.cpuNanos());
@@ -122,7 +139,8 @@ final class Meter {
                 leaderPeakNanos / 1e9,
                 longestNanos / 1e6,
                 replicas,
-                heap / 1e6 / sent.getCount());
+                heap / 1e6 / sent.getCount(),
+                messages.finish());
     }
 
     private void repeat() {

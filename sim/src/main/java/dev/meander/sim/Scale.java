@@ -1,9 +1,9 @@
 package dev.meander.sim;
 
 import static dev.meander.sim.world.World.SECONDS;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -39,10 +39,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a large cluster through its worst moments, and measures what each costs a server. */
 final class Scale {
-    private static final int ITEMS_PER_RANGE = 4;
+    /** Of each kind, a second. Far below the peak, which one thread cannot simulate for long. */
+    private static final int CALLS_PER_SERVER = 2;
+
     /** Each client holds the whole map, so only so many fit in one JVM at a time. */
     private static final int CLIENTS_AT_A_TIME = 100;
 
@@ -62,6 +65,7 @@ final class Scale {
     private final List<Meter.Reading> readings = new ArrayList<>();
     private final List<Town> towns;
     private final int slowness;
+    private @Nullable SteadyLoad load;
 
     private Scale(int servers, Map<String, String> settings, int slowness, PrintStream out) {
         this.cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), new Settings(settings), 3);
@@ -73,8 +77,7 @@ final class Scale {
     }
 
     static List<Meter.Reading> run(int servers, int ranges, int clients, PrintStream out) {
-        // Nearly empty ranges stand in for full ones, so they must not merge.
-        Scale scale = new Scale(servers, Map.of(Setting.MERGE_MS.key, Long.toString(Setting.MERGE_MS.max)), 0, out);
+        Scale scale = new Scale(servers, PresetRanges.SETTINGS, 0, out);
         scale.play(servers, ranges, clients);
         return scale.readings;
     }
@@ -216,29 +219,12 @@ final class Scale {
 
     private void play(int servers, int ranges, int clients) {
         SimClient client = join(servers);
-        List<Edit> items = IntStream.range(0, ranges * ITEMS_PER_RANGE)
-                .mapToObj(i ->
-                        Edit.put(new Name("shops", "s" + i), world.pick(towns).place()))
-                .toList();
-        List<Key> keys = items.stream()
-                .map(item -> item.name()
-                        .stored()
-                        .groundKey(requireNonNull(item.place()).cell()))
-                .sorted()
-                .toList();
-        PresetGround.stopAndWrite(
-                cluster,
-                Lists.partition(keys, ITEMS_PER_RANGE).stream()
-                        .map(List::getFirst)
-                        .toList());
-        world.forgetTheDead();
-        cluster.machines.forEach(Machine::start);
+        List<Edit> items = PresetRanges.restartWith(cluster, ranges, towns);
         phase("all restart", () -> status(client).getServing());
         phase("after the restart", 10);
         save(client, items);
         phase("after the import", 10);
         query(client, towns);
-        holdBarrier();
 
         Meter meter = new Meter(cluster);
         for (int started = 0; started < clients; started += CLIENTS_AT_A_TIME) {
@@ -246,17 +232,42 @@ final class Scale {
         }
         report(meter.finish(clients + " clients start"));
 
+        SteadyLoad steady = new SteadyLoad(world, client, items);
+        load = steady;
+        steady.run(CALLS_PER_SERVER * servers, CALLS_PER_SERVER * servers);
+        phase("under load", 10);
+        loseServers(client);
+        steady.run(0, 0);
+        out.printf(
+                "%d writes saved; the answers held all %d items that they owed%n",
+                world.counts().get("write.saved"), cluster.history.check());
+        holdBarrier();
+    }
+
+    private void loseServers(SimClient client) {
+        Machine one = cluster.holders(cluster.rangeOf(Key.FIRST)).getLast();
+        one.stop(true);
+        phase("one loses power", 4);
+        one.start();
+        phase("it catches up", () -> one.host().hasCaughtUp());
+
         List<Machine> zone = cluster.machines.stream()
                 .filter(machine ->
                         machine.zone().equals(cluster.machines.getFirst().zone()))
                 .toList();
         zone.forEach(machine -> machine.stop(true));
         world.forgetTheDead();
-        phase("a third die", 20);
+        phase("a zone loses power", 20);
         query(client, towns);
-        out.printf(
-                "%d of %d writes saved; the answers held all %d items that they owed%n",
-                world.counts().get("write.saved"), items.size(), cluster.history.check());
+        zone.forEach(Machine::start);
+        phase(
+                "it catches up",
+                () -> zone.stream().allMatch(machine -> machine.host().hasCaughtUp()));
+        phase("after its return", 10);
+
+        cluster.machines.forEach(machine -> machine.drive.readNanos = FULL_READ_NANOS);
+        one.stop(true);
+        phase("one is replaced", cluster::fullyReplicated);
     }
 
     private void startClients(int count) {
@@ -300,7 +311,7 @@ final class Scale {
 
     private void phase(String name, BooleanSupplier over) {
         Meter meter = new Meter(cluster);
-        long deadline = world.now() + 1800 * SECONDS;
+        long deadline = world.now() + 600 * SECONDS;
         do {
             world.runFor(2 * SECONDS);
             if (world.now() > deadline) {
@@ -313,5 +324,11 @@ final class Scale {
     private void report(Meter.Reading reading) {
         readings.add(reading);
         out.println(reading);
+        List<MeanderException> failures = load == null ? List.of() : load.takeFailures();
+        if (!failures.isEmpty()) {
+            out.printf(
+                    "    %d calls FAILED, the first with: %s%n",
+                    failures.size(), failures.getFirst().getMessage());
+        }
     }
 }

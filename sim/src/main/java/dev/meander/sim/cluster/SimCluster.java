@@ -25,8 +25,10 @@ import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -48,6 +50,8 @@ public final class SimCluster {
     private final int zones;
     private Consumer<Machine> equip = _ -> {};
     private final ClusterMap everKnown = new ClusterMap(0);
+    /** How far {@link #everKnown} has read the map of each running server. */
+    private final Map<ClusterMap, Long> knownPositions = new WeakHashMap<>();
 
     /** With no zones, the servers are given none. */
     public SimCluster(World world, SimNetwork network, Settings settings, int zones) {
@@ -132,9 +136,11 @@ public final class SimCluster {
 
     /** The newest descriptor that any server has ever had for each key. To be called before one of them stops. */
     ClusterMap everKnown() {
-        running().stream()
-                .flatMap(machine -> machine.host().map().routes(Span.ALL).stream())
-                .forEach(everKnown::learn);
+        for (Machine machine : running()) {
+            ClusterMap map = machine.host().map();
+            map.routesSince(knownPositions.getOrDefault(map, 0L)).forEach(everKnown::learn);
+            knownPositions.put(map, map.position());
+        }
         return everKnown;
     }
 
