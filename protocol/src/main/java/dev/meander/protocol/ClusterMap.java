@@ -116,12 +116,15 @@ public final class ClusterMap {
             synchronized (cached) {
                 cached.add(this);
                 if (cached.size() > MAX_DECODED) {
-                    Route oldest = cached.remove();
-                    if (oldest.encoded == null) {
-                        oldest.encoded = oldest.peek().toByteArray();
-                    }
-                    oldest.decoded = null;
+                    cached.remove().encode();
                 }
+            }
+        }
+
+        private void encode() {
+            if (!removed) {
+                encoded = encoded != null ? encoded : peek().toByteArray();
+                decoded = null;
             }
         }
     }
@@ -302,13 +305,15 @@ public final class ClusterMap {
                 if (sameRange && !newerLeader) {
                     best = withLeader(hint, old.leader, old.term);
                 }
-                next = remove(next, old);
-                next = add(next, new Span(old.span.start(), span.start()), old.hint());
-                next = add(next, new Span(span.end(), old.span.end()), old.hint());
+                RangeHint was = old.peek();
+                next = remove(next, old, was);
+                next = add(next, new Span(old.span.start(), span.start()), was);
+                next = add(next, new Span(span.end(), old.span.end()), was);
             } else {
                 if (newerLeader) {
-                    next = remove(next, old);
-                    next = add(next, old.span, withLeader(old.hint(), hint.getLeader(), hint.getTerm()));
+                    RangeHint was = old.peek();
+                    next = remove(next, old, was);
+                    next = add(next, old.span, withLeader(was, hint.getLeader(), hint.getTerm()));
                 }
                 won.add(new Span(from, old.span.start()));
                 from = old.span.end();
@@ -431,10 +436,10 @@ public final class ClusterMap {
         return tree.with(route);
     }
 
-    private RouteTree remove(RouteTree tree, Route route) {
+    private RouteTree remove(RouteTree tree, Route route, RangeHint hint) {
         log.remove(route);
         if (replicaCounts != null) {
-            replicaCounts.add(route.range(), -1);
+            replicaCounts.add(hint.getRange(), -1);
         }
         routesByNode.values().forEach(held -> held.remove(route));
         return tree.without(route);

@@ -10,14 +10,14 @@ import java.util.List;
 final class MapLog {
     abstract static class Entry {
         final long position;
-        private boolean removed;
+        boolean removed;
 
         Entry(long position) {
             this.position = position;
         }
     }
 
-    /** Up to half of them have been removed. */
+    /** Up to an eighth of them have been removed. */
     private final List<Entry> entries = new ArrayList<>();
 
     private int removed;
@@ -29,7 +29,7 @@ final class MapLog {
 
     void remove(Entry entry) {
         entry.removed = true;
-        if (2 * ++removed > entries.size()) {
+        if (8 * ++removed > entries.size()) {
             entries.removeIf(each -> each.removed);
             removed = 0;
         }

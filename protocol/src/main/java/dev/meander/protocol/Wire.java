@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.wire.Failure;
@@ -84,10 +85,14 @@ public final class Wire {
 
     /** The range's replica on this node, or 0. */
     public static long replicaOn(RangeDescriptor range, long node) {
-        return replicas(range.getMembers()).stream()
-                .filter(replica -> Ids.nodeOf(replica) == node)
-                .findAny()
-                .orElse(0L);
+        Members members = range.getMembers();
+        for (long replica :
+                Iterables.concat(members.getVotersList(), members.getOldVotersList(), members.getLearnersList())) {
+            if (Ids.nodeOf(replica) == node) {
+                return replica;
+            }
+        }
+        return 0;
     }
 
     /** The reply's failure. A link that was closed for its credentials makes it {@code UNAUTHORIZED}. */

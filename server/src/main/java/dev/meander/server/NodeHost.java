@@ -26,6 +26,7 @@ import dev.meander.wire.Order;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
+import dev.meander.wire.WritableGround;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -213,7 +214,17 @@ final class NodeHost implements Host {
 
     @Override
     public void addBrokenLinks(Report.Builder report) {
-        report.addAllDetoured(writes.detoured()).addAllRelayedTo(relay.servedForClients());
+        report.addAllDetoured(writes.ground.detoured()).addAllRelayedTo(relay.servedForClients());
+    }
+
+    @Override
+    public long writableNanos() {
+        return writes.ground.writableHereNanos();
+    }
+
+    @Override
+    public void learn(WritableGround writable) {
+        writes.ground.learn(writable);
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.SECONDS;
 
 import com.google.common.collect.Lists;
-import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -324,7 +323,7 @@ final class Scale {
     private void report(Meter.Reading reading) {
         readings.add(reading);
         out.println(reading);
-        List<MeanderException> failures = load == null ? List.of() : load.takeFailures();
+        List<Throwable> failures = load == null ? List.of() : load.takeFailures();
         if (!failures.isEmpty()) {
             out.printf(
                     "    %d calls FAILED, the first with: %s%n",

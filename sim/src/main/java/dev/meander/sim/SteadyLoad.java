@@ -2,19 +2,18 @@ package dev.meander.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.meander.client.MeanderException;
-import dev.meander.sim.check.Area;
+import dev.meander.client.Search;
 import dev.meander.sim.check.Point;
-import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Short moves of some items, and small searches around them, at even rates. */
+/** Short moves of some items, and small searches that must find them, at even rates. */
 final class SteadyLoad {
     /** About a metre. */
     private static final double STEP_DEGREES = 1e-5;
@@ -24,7 +23,7 @@ final class SteadyLoad {
     private final World world;
     private final SimClient client;
     private final List<Edit> items;
-    private final List<MeanderException> failures = new ArrayList<>();
+    private final List<Throwable> failures = new ArrayList<>();
     private int round;
 
     SteadyLoad(World world, SimClient client, List<Edit> items) {
@@ -41,8 +40,8 @@ final class SteadyLoad {
     }
 
     /** Since this was last asked. */
-    List<MeanderException> takeFailures() {
-        List<MeanderException> taken = List.copyOf(failures);
+    List<Throwable> takeFailures() {
+        List<Throwable> taken = List.copyOf(failures);
         failures.clear();
         return taken;
     }
@@ -62,11 +61,20 @@ final class SteadyLoad {
     }
 
     private void search(Edit item) {
-        Area around = new Area.Circle(requireNonNull(item.place()), RADIUS_METERS);
-        client.read(Question.search(around), SimClient.Pace.EAGER, result -> ended(result.error()));
+        Point first = requireNonNull(item.place());
+        var _ = client.client
+                .search(Search.circle(first.lat(), first.lon(), RADIUS_METERS))
+                .whenComplete((answer, error) -> ended(
+                        error != null
+                                        || answer.hits().stream()
+                                                .anyMatch(hit -> hit.item()
+                                                        .id()
+                                                        .equals(item.name().id()))
+                                ? error
+                                : new Violation("missing item", item.name().toString())));
     }
 
-    private void ended(@Nullable MeanderException error) {
+    private void ended(@Nullable Throwable error) {
         if (error != null) {
             failures.add(error);
         }

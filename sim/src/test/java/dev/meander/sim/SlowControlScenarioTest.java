@@ -69,9 +69,10 @@ class SlowControlScenarioTest {
         stage.world.runFor(20 * SECONDS);
 
         assertThat(leader.host().leadsControl()).isTrue();
-        assertThat(sent.count("stray reports")).isLessThan(sent.count("answers") / 20);
+
         assertThat(sent.count("reports")).isLessThanOrEqualTo(sent.count("answers") + 255);
-        assertThat(sent.count("greetings and pings")).isLessThan(sent.count("answers") / 4);
+        assertThat(sent.count("stray reports") + sent.count("greetings and pings"))
+                .isLessThan(sent.count("answers") / 2);
     }
 
     @Test

@@ -48,6 +48,7 @@ final class Controller {
     private final Planning planning;
     private final Statuses statuses;
     private final ClockSurvey clocks;
+    private final WritableSurvey writable;
     private final Upgrade upgrade;
     private long queueEndNanos;
     private boolean loggingImport;
@@ -58,6 +59,7 @@ final class Controller {
         epoch = host.loop().random().nextLong();
         roster = new Roster(host);
         clocks = new ClockSurvey(host);
+        writable = new WritableSurvey(host);
         upgrade = new Upgrade(host, roster, this::isDrained);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
@@ -66,6 +68,7 @@ final class Controller {
 
     void tick() {
         roster.refresh();
+        writable.tick();
         planning.tick();
     }
 
@@ -125,6 +128,7 @@ final class Controller {
             return failed(Failure.Code.CONFLICT, report.getServer().getName() + " runs at another address");
         }
         roster.heard(report);
+        writable.heard(report);
         boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;
         upgrade.heard(report, timed);
         if (timed) {
@@ -133,6 +137,7 @@ final class Controller {
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setTime(clocks.answer())
                 .setEpoch(epoch)
+                .setWritable(writable.answer())
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())

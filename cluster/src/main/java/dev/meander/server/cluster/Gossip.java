@@ -58,12 +58,18 @@ final class Gossip {
             review(now);
         }
         for (Peer peer : peers) {
-            Server server = host.map().server(peer.id);
-            if (server != null && !peer.waiting && now >= peer.dueNanos) {
-                peer.waiting = true;
-                Message.Builder pull = Message.newBuilder().setMap(peer.next);
-                host.calls().call(server.getAddress(), pull, Timing.SILENCE, reply -> pulled(peer, reply));
+            if (!peer.waiting && now >= peer.dueNanos) {
+                pull(peer);
             }
+        }
+    }
+
+    private void pull(Peer peer) {
+        Server server = host.map().server(peer.id);
+        if (server != null) {
+            peer.waiting = true;
+            Message.Builder pull = Message.newBuilder().setMap(peer.next);
+            host.calls().call(server.getAddress(), pull, Timing.SILENCE, reply -> pulled(peer, reply));
         }
     }
 
@@ -86,8 +92,8 @@ final class Gossip {
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())
                 .build();
-        if (reply.getMore()) {
-            peer.dueNanos = now;
+        if (reply.getMore() && peers.contains(peer)) {
+            pull(peer);
         }
     }
 

@@ -18,6 +18,7 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
+import dev.meander.wire.WritableGround;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -90,6 +91,11 @@ public interface Host {
 
     /** Notes the broken links that this node knows of. */
     void addBrokenLinks(Report.Builder report);
+
+    /** See {@code Report.writable_nanos}. */
+    long writableNanos();
+
+    void learn(WritableGround writable);
 
     List<LocalRange> ranges();
 

@@ -101,7 +101,7 @@ final class Reporter {
         if (send) {
             waiting = true;
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
-            route.describe(report);
+            route.describe(report.setWritableNanos(host.writableNanos()));
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }
@@ -132,6 +132,7 @@ final class Reporter {
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         host.setCores(reply.getCores());
+        host.learn(reply.getWritable());
         if (reply.hasServer()) {
             host.map().learn(reply.getServer());
         }

@@ -52,7 +52,8 @@ public final class StepService {
     private final Replicas replicas;
     private final Map<Long, Gathering> byRange = new HashMap<>();
     private long surveyedNanos = Long.MIN_VALUE / 2;
-    private boolean allWritable;
+    /** By the causal clock, or 0. */
+    private long allWritableNanos;
 
     /** For one range. Once all together have too many notes, only those that have few may get more. */
     private long mostNoteBytes = Long.MAX_VALUE;
@@ -202,9 +203,15 @@ public final class StepService {
             reply.addAllHints(hints);
         }
         survey();
-        reply.setAllWritable(allWritable).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        reply.setAllWritable(allWritableNanos != 0).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
         reply.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
         return Message.newBuilder().setStepReply(reply);
+    }
+
+    /** A moment ago by the causal clock, if every ground range here could take writes then. Otherwise 0. */
+    public long allWritableNanos() {
+        survey();
+        return allWritableNanos;
     }
 
     private void survey() {
@@ -218,7 +225,9 @@ public final class StepService {
                             .sum()
                     > room;
             mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
-            allWritable = !full && ground.stream().allMatch(Replica::seemsWritable);
+            allWritableNanos = !full && ground.stream().allMatch(Replica::seemsWritable)
+                    ? services.calls().causalClock().now()
+                    : 0;
         }
     }
 

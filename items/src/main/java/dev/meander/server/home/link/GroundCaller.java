@@ -22,7 +22,9 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
+import dev.meander.wire.WritableGround;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroundCaller {
     /** Shorter than a range's own word holds, since a follower is slower than its leader to notice a lost majority. */
     private static final long ALL_WRITABLE_NANOS = 2_000_000_000L;
+
+    /** With the half second in which a server misses a peer, this is within the 5 s after which writes must be refused. */
+    private static final long REPORTED_WRITABLE_NANOS = 4_200_000_000L;
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
 
@@ -63,6 +68,7 @@ public final class GroundCaller {
     private final Map<Long, GroundLink> links = new LinkedHashMap<>();
     private final List<GroundTarget> due = new ArrayList<>();
     private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private WritableGround reported = WritableGround.getDefaultInstance();
     private boolean flushDue;
 
     public GroundCaller(Services services, Replicas replicas, StepService local, WriteBudget room) {
@@ -138,7 +144,7 @@ public final class GroundCaller {
     }
 
     private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
-        return route == null ? null : targets.get(route.range().getId());
+        return route == null ? null : targets.get(route.id());
     }
 
     private boolean isDown(long range) {
@@ -160,7 +166,7 @@ public final class GroundCaller {
 
     public String describeOwner(Key key) {
         ClusterMap.Route route = services.map().route(key);
-        return route == null ? "a range" : "range " + route.range().getId();
+        return route == null ? "a range" : "range " + route.id();
     }
 
     public void tick(long nowNanos) {
@@ -290,8 +296,28 @@ public final class GroundCaller {
         if (target != null && target.heardLately(nowNanos)) {
             return true;
         }
-        Long writable = route == null ? null : allWritableNanos.get(route.hint().getLeader());
-        return writable != null && nowNanos - writable < ALL_WRITABLE_NANOS;
+        if (route == null || route.leader() == 0) {
+            return false;
+        }
+        Long writable = allWritableNanos.get(route.leader());
+        return (writable != null && nowNanos - writable < ALL_WRITABLE_NANOS)
+                || (isReportedWritable(route.leader()) && (target == null || !target.isDown()));
+    }
+
+    private boolean isReportedWritable(long node) {
+        return reported.getSinceNanos() != 0
+                && services.calls().causalClock().now() - reported.getSinceNanos() < REPORTED_WRITABLE_NANOS
+                && Collections.binarySearch(reported.getExceptList(), node) < 0;
+    }
+
+    /** Takes the control range's word, which spares a probe on a link that has been quiet. */
+    public void learn(WritableGround writable) {
+        reported = writable;
+    }
+
+    /** See {@link StepService#allWritableNanos}. */
+    public long writableHereNanos() {
+        return local.allWritableNanos();
     }
 
     private @Nullable GroundTarget target(Key key) {
@@ -299,10 +325,10 @@ public final class GroundCaller {
         if (route == null) {
             return null;
         }
-        GroundTarget target = targets.get(route.range().getId());
+        GroundTarget target = targets.get(route.id());
         if (target == null) {
             target = new GroundTarget(services, this, route.hint(), key);
-            targets.put(route.range().getId(), target);
+            targets.put(route.id(), target);
         }
         target.follow(route.hint());
         return target;

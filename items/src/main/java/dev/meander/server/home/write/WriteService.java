@@ -48,7 +48,7 @@ public final class WriteService {
 
     private final Services services;
     private final Replicas replicas;
-    final GroundCaller ground;
+    public final GroundCaller ground;
     private final HomeReads reads;
     private final WriteBudget room;
     private final Uptimes uptimes;
@@ -144,11 +144,6 @@ public final class WriteService {
     OptionalLong exportMillis(Replica home) {
         HomeLeader leader = leaderOf(home);
         return leader == null ? OptionalLong.empty() : leader.time.exportMillis();
-    }
-
-    /** The servers that this one's homes reach only through others. */
-    public List<Long> detoured() {
-        return ground.detoured();
     }
 
     @Nullable

@@ -241,9 +241,12 @@ public final class Replica implements Member {
         return load.build();
     }
 
-    /** As far as this replica can tell without asking. */
+    /** As far as this replica can tell without asking. It ends when a needed peer misses a beat, well before an election. */
     public boolean seemsWritable() {
         return raft.leader() != 0
+                && (raft.isLeader()
+                        ? raft.hasQuorumOf(voter -> voter == self() || !peers.isOverdue(Ids.nodeOf(voter)))
+                        : !peers.isOverdue(Ids.nodeOf(raft.leader())))
                 && replicated()
                 && !peers.isFull(Ids.nodeOf(raft.leader()))
                 && leadership().map(Leadership::obstacle).isEmpty();
