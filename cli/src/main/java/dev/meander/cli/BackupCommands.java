@@ -53,7 +53,10 @@ final class BackupCommands {
 
         final MeanderClient connect() {
             ClientOptions options = cluster.clientOptions();
-            return cluster.connect(options.withThreads(1).withMaxAnswerBytes(options.maxAnswerBytes() / threads));
+            MeanderClient client =
+                    cluster.connect(options.withThreads(1).withMaxAnswerBytes(options.maxAnswerBytes() / threads));
+            client.async().setScratchFolder(ExportCommand.SCRATCH);
+            return client;
         }
 
         final Progress progress() {

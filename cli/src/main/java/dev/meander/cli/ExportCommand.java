@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write out every item, such that import restores each byte.")
 final class ExportCommand extends ClientCommand {
+    static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
@@ -89,6 +91,7 @@ final class ExportCommand extends ClientCommand {
                 Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise);
         boolean table = chosen == Format.CSV || chosen == Format.TSV;
         PageWriter writer = new PageWriter(chosen, packed, !table || client.anyHasFields(layers));
+        client.async().setScratchFolder(SCRATCH);
         client.export(layers, page -> {
             writer.accept(page);
             written.addAndGet(page.size());

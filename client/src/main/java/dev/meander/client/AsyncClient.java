@@ -42,6 +42,7 @@ import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.StatusRequest;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -263,6 +264,15 @@ public final class AsyncClient implements AutoCloseable {
      */
     public Pages<List<Item>> export(Collection<String> layers, int slice, int slices) {
         return export(layers, slice, slices, Filter.ALL);
+    }
+
+    /**
+     * Lets exports keep the names that do not fit in {@code maxAnswerBytes} in temporary files, which spares the servers
+     * further passes. The files take up to half of the folder's free space, and the client's thread waits for them, so
+     * this is for clients that only export. See journal/export.md.
+     */
+    public void setScratchFolder(Path folder) {
+        loops.first().usage.scratchFolder = folder;
     }
 
     private Pages<List<Item>> export(Collection<String> layers, int slice, int slices, Filter sieve) {

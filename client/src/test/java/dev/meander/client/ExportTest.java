@@ -5,6 +5,7 @@ import static dev.meander.wire.Message.BodyCase.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.NameSlices;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,8 +34,28 @@ class ExportTest {
     @ParameterizedTest
     @ValueSource(longs = {1 << 20, 20_000})
     void itemsThatMoveToAndFroComeOnce(long memory) {
-        Pages<List<Item>> pages =
-                cluster.client(options -> options.withMaxAnswerBytes(memory)).export(List.of());
+        exportAmidMoves(cluster.client(options -> options.withMaxAnswerBytes(memory)), memory == 20_000 ? 3 : 1);
+    }
+
+    @Test
+    void namesThatDoNotFitGoToTheScratchFolderAndTheGroundIsReadOnce(@TempDir Path scratch) {
+        AsyncClient client = cluster.client(options -> options.withMaxAnswerBytes(20_000));
+        client.setScratchFolder(scratch);
+
+        exportAmidMoves(client, 1);
+        assertThat(scratch).isEmptyDirectory();
+    }
+
+    @Test
+    void aScratchFolderWithoutRoomLeavesItToPasses(@TempDir Path parent) {
+        AsyncClient client = cluster.client(options -> options.withMaxAnswerBytes(20_000));
+        client.setScratchFolder(parent.resolve("missing"));
+
+        exportAmidMoves(client, 3);
+    }
+
+    private void exportAmidMoves(AsyncClient client, int passes) {
+        Pages<List<Item>> pages = client.export(List.of());
         List<String> given = new ArrayList<>();
         for (Optional<List<Item>> page = cluster.loop.await(pages.next());
                 page.isPresent();
@@ -49,7 +71,7 @@ class ExportTest {
         assertThat(cluster.received(SCAN).stream()
                         .map(scan -> scan.getScan().getHomes())
                         .distinct())
-                .hasSize(memory == 20_000 ? 3 : 1);
+                .hasSize(passes);
     }
 
     @Test

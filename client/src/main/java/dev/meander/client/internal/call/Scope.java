@@ -7,12 +7,14 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.protocol.StageTimes;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One call of the user's, other than a write. When it ends, so do all the operations that work for it. */
 public final class Scope {
@@ -164,12 +166,21 @@ public final class Scope {
     /** A table of names, which must not be used once the call has ended. {@code first} is how many come at once. */
     public SeenNames seenNames(long key0, long key1, int first) {
         SeenNames table = new SeenNames(key0, key1, first, group.usage.hashPages);
+        onRelease(table::release);
+        return table;
+    }
+
+    /** Runs the task when the call ends, unless a throw has broken its thread. */
+    public void onRelease(Runnable task) {
         Runnable earlier = releaseTables;
         releaseTables = () -> {
             earlier.run();
-            table.release();
+            task.run();
         };
-        return table;
+    }
+
+    public @Nullable Path scratchFolder() {
+        return group.usage.scratchFolder;
     }
 
     /** Counts what its table of names takes now, and fails the call if that is too much. */

@@ -6,15 +6,19 @@ import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
 import dev.meander.protocol.StageTimes;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its map, and its doubts. */
 public final class Usage {
     public static final long MAX_WRITE_BYTES = 256L << 20;
 
     public final SharedMap map = new SharedMap();
+
+    public volatile @Nullable Path scratchFolder;
 
     /** No write that has ended in doubt has a higher stamp. */
     public final AtomicLong highestDoubt = new AtomicLong();

@@ -2,6 +2,8 @@ package dev.meander.client.internal.read;
 
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.wire.LocateRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -26,10 +28,13 @@ final class Baseline {
     private final long[] starts;
 
     private final List<Home> homes;
+    /** The homes that had a wanted item. */
+    private final SpanSet holding;
 
     private record Home(long settled, LongSupplier time) {}
 
-    private Baseline(SortedMap<Key, Home> settled, long items, long wanted) {
+    private Baseline(SortedMap<Key, Home> settled, long items, long wanted, SpanSet holding) {
+        this.holding = holding;
         this.items = items;
         this.wanted = wanted;
         this.starts = settled.keySet().stream().mapToLong(Key::cell).toArray();
@@ -40,6 +45,7 @@ final class Baseline {
     static void take(Scope scope, Set<String> layers, Consumer<Baseline> then) {
         SortedMap<Key, Home> settled = new TreeMap<>();
         long[] items = {0, 0};
+        SpanSet holding = new SpanSet(layers.isEmpty() ? List.of(Span.HOMES) : List.of());
         LocateRequest question = LocateRequest.newBuilder()
                 .setCountItems(true)
                 .setCountLayers(!layers.isEmpty())
@@ -51,9 +57,22 @@ final class Baseline {
                             settled.put(start, new Home(reply.getSettled(), ExportTime.of(scope, reply)));
                             items[0] += reply.getItems();
                         },
-                        () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1])))
-                .onLayer(total -> items[1] += layers.contains(total.getLayer()) ? total.getCount() : 0)
+                        () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1], holding)))
+                .onLayer((home, total) -> {
+                    if (layers.contains(total.getLayer())) {
+                        items[1] += total.getCount();
+                        holding.add(home);
+                    }
+                })
                 .start();
+    }
+
+    /** The parts of the span whose homes had a wanted item. Any in the others is newer than the export. */
+    List<Span> wantedIn(Span span) {
+        return holding.spans().stream()
+                .filter(span::overlaps)
+                .map(span::intersect)
+                .toList();
     }
 
     /** That of the home which had this key. Homes never merge, so it holds for all of the home that has it now. */

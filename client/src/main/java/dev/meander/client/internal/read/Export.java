@@ -3,8 +3,10 @@ package dev.meander.client.internal.read;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.internal.call.Checks;
+import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.StoredRows;
@@ -18,10 +20,13 @@ import dev.meander.protocol.Rows;
 import dev.meander.protocol.SipHash;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ScanRequest;
+import java.io.IOException;
 import java.math.RoundingMode;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each item once, in any length of time and however items move. A <em>pass</em> has three steps:
@@ -32,8 +37,9 @@ import java.util.Set;
  *   <li>A {@link HomeWalk} gives the items that have changed since the baseline, but for those names.
  * </ol>
  *
- * An item that step 3 finds unchanged lay in one place throughout step 2, which has therefore given it. If the names
- * would not fit in memory, each of several passes takes a part of them, and reads all the ground for that.
+ * An item that step 3 finds unchanged lay in one place throughout step 2, which has therefore given it. Names that
+ * do not fit in memory go to the client's scratch folder. Without room there, each of several passes takes a part of them,
+ * and reads all the ground for that.
  */
 public final class Export {
     /** To read so many rows in order costs about as much as to look one up. */
@@ -69,9 +75,10 @@ public final class Export {
         scope.bePatient();
         Baseline.take(scope, layers, baseline -> {
             long names = expected(baseline, homes);
-            long most = isSieved() ? names : Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);
+            long most = isSieved() ? names : mostNames();
             if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
-                new HomeWalk(scope, homes, key -> 0, this::isWanted, pages, this::finish).start();
+                new HomeWalk(scope, baseline.wantedIn(homes), layers, key -> 0, this::isWanted, pages, this::finish)
+                        .start();
             } else {
                 pass(baseline, 0, (int) LongMath.divide(names, most, RoundingMode.CEILING));
             }
@@ -83,30 +90,84 @@ public final class Export {
         SipHash hash = new SipHash(
                 scope.cluster.loop.random().nextLong(),
                 scope.cluster.loop.random().nextLong());
-        GivenNames given = new GivenNames(hash, part, isSieved() ? 0 : expected(baseline, part));
+        long names = isSieved() ? 0 : expected(baseline, part);
+        GivenNames given = new GivenNames(hash, part, names, filesFor(names));
         Runnable next = pass + 1 == passes
                 ? this::finish
                 : () -> Baseline.take(scope, layers, newer -> pass(newer, pass + 1, passes));
-        HomeWalk changed = new HomeWalk(
-                scope, part, baseline::versionAt, name -> isWanted(name) && !given.contains(name), pages, next);
+
         ScanRequest question = ScanRequest.newBuilder()
                 .setHomes(Wire.of(part))
                 .setWhere(sieve.toWire())
                 .addAllLayers(layers.size() > RequestLimits.MAX_LAYERS ? Set.of() : layers)
                 .setPageBytes(IntMath.saturatedMultiply(scope.options.pageBytes(), SEARCH_PAGES_PER_PAGE))
                 .build();
-        GroundWalk unchanged =
-                new GroundWalk(scope, question, pages::room, rows -> give(rows, baseline, given), changed::start);
+        GroundWalk unchanged = new GroundWalk(
+                scope,
+                question,
+                pages::room,
+                rows -> give(rows, baseline, given),
+                () -> giveChanged(baseline, given, 0, next));
         pages.onRoom(unchanged::resume);
         scope.renew();
         unchanged.resume();
+    }
+
+    private void giveChanged(Baseline baseline, GivenNames given, int part, Runnable then) {
+        Runnable next = part + 1 == given.parts() ? then : () -> giveChanged(baseline, given, part + 1, then);
+        try {
+            new HomeWalk(
+                            scope,
+                            baseline.wantedIn(given.load(part)),
+                            layers,
+                            baseline::versionAt,
+                            name -> isWanted(name) && !given.contains(name),
+                            pages,
+                            next)
+                    .start();
+        } catch (IOException e) {
+            fail(e);
+        }
+    }
+
+    private long namesInMemory() {
+        return Math.max(1, scope.options.maxAnswerBytes() / GivenNames.BYTES_PER_NAME);
+    }
+
+    /** Of one pass. */
+    private long mostNames() {
+        Path folder = scope.scratchFolder();
+        long inFiles = folder == null
+                ? 0
+                : Math.min(
+                        NameFiles.room(folder), LongMath.saturatedMultiply(namesInMemory(), NameFiles.MAX_PARTS / 2));
+        return Math.max(namesInMemory(), inFiles);
+    }
+
+    private @Nullable NameFiles filesFor(long names) {
+        Path folder = scope.scratchFolder();
+        if (folder == null || names <= namesInMemory() || names > 2 * NameFiles.room(folder)) {
+            return null;
+        }
+        NameFiles files = new NameFiles(folder);
+        scope.onRelease(files::close);
+        return files;
+    }
+
+    private void fail(IOException cause) {
+        scope.fail(Errors.onLoop(
+                ErrorCode.TOO_LARGE, "the export cannot keep its names in " + scope.scratchFolder() + ": " + cause));
     }
 
     private void give(ByteString rows, Baseline baseline, GivenNames given) {
         List<Item> items = new ArrayList<>();
         RowPage.forEach(rows, (name, row) -> {
             if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
-                given.add(name);
+                try {
+                    given.add(name);
+                } catch (IOException e) {
+                    fail(e);
+                }
                 items.add(StoredRows.item(name, row, baseline.millisAt(name.homeKey())));
             }
         });

@@ -1,10 +1,13 @@
 package dev.meander.client.internal.read;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.SipHash;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that one walk of the ground has given. All are added before any is looked up, and few are looked up, so it
@@ -12,6 +15,8 @@ import java.util.BitSet;
  *
  * <p>A name is kept as 64 bits of its {@link SipHash}, under a key that never leaves the process, in a bucket of some
  * thousands that its home key chooses. So a name that was not given passes for one that was once in 2^52 times.
+ *
+ * <p>With {@link NameFiles}, the buckets are divided into <em>parts</em>, and only the part that is being looked up is in memory.
  */
 final class GivenNames {
     /** With the buckets' spare room. */
@@ -22,6 +27,9 @@ final class GivenNames {
 
     private final SipHash hash;
     private final long start;
+    private final long end;
+    private final @Nullable NameFiles files;
+    private final int bucketsPerPart;
     private final long bucketWidth;
     private final int firstRoom;
     private final long[][] buckets;
@@ -29,23 +37,49 @@ final class GivenNames {
     private final BitSet sorted = new BitSet();
 
     /** For about so many names, whose home keys are in the span. */
-    GivenNames(SipHash hash, Span homes, long expected) {
+    GivenNames(SipHash hash, Span homes, long expected, @Nullable NameFiles files) {
+        this.files = files;
+        this.end = homes.end().cell();
         this.hash = hash;
         this.start = homes.start().cell();
         this.buckets = new long[(int) (1 + expected / BUCKET_NAMES)][];
         this.sizes = new int[buckets.length];
-        this.bucketWidth = 1 + (homes.end().cell() - start) / buckets.length;
+        this.bucketWidth = 1 + (end - start) / buckets.length;
         this.firstRoom = (int) (8 + expected * 11 / 10 / buckets.length);
+        this.bucketsPerPart = files == null ? buckets.length : 1 + buckets.length / NameFiles.MAX_PARTS;
         Arrays.fill(buckets, EMPTY);
     }
 
-    void add(ItemName name) {
+    void add(ItemName name) throws IOException {
         int bucket = bucketOf(name);
+        if (files == null) {
+            add(bucket, hashOf(name));
+        } else {
+            files.write(bucket / bucketsPerPart, bucket, hashOf(name));
+        }
+    }
+
+    int parts() {
+        return (buckets.length + bucketsPerPart - 1) / bucketsPerPart;
+    }
+
+    /** Once all are added. Returns the home keys for which {@link #contains} can answer from now on. */
+    Span load(int part) throws IOException {
+        if (files != null) {
+            Arrays.fill(buckets, EMPTY);
+            files.take(part, this::add);
+        }
+        long width = bucketsPerPart * bucketWidth;
+        return new Span(
+                new Key(start + part * width, 0), new Key(start + Math.min(end - start, (part + 1) * width), 0));
+    }
+
+    private void add(int bucket, long nameHash) {
         int size = sizes[bucket]++;
         if (size == buckets[bucket].length) {
             buckets[bucket] = Arrays.copyOf(buckets[bucket], Math.max(firstRoom, size + size / 4));
         }
-        buckets[bucket][size] = hashOf(name);
+        buckets[bucket][size] = nameHash;
     }
 
     boolean contains(ItemName name) {

@@ -17,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Puts one question about its counts to each home. Homes never merge, so every border in the map, however old, is still
@@ -34,7 +33,7 @@ public final class HomeTour {
     private final BiConsumer<Key, LocateReply> onReply;
     private final Runnable onEnd;
     private final ArrayDeque<Rest> unasked = new ArrayDeque<>();
-    private Consumer<LayerTotal> onLayer = total -> {};
+    private BiConsumer<Span, LayerTotal> onLayer = (home, total) -> {};
     private int asks;
 
     /** {@code onReply} is given the key at which the home starts. */
@@ -60,7 +59,7 @@ public final class HomeTour {
     }
 
     /** For a question that counts layers: is given each home's count of each, which may take several pages. */
-    HomeTour onLayer(Consumer<LayerTotal> onLayer) {
+    HomeTour onLayer(BiConsumer<Span, LayerTotal> onLayer) {
         this.onLayer = onLayer;
         return this;
     }
@@ -100,7 +99,7 @@ public final class HomeTour {
         String counted = LayerCursor.layerOf(cursor);
         reply.getLayersList().stream()
                 .filter(total -> total.getLayer().compareTo(counted) > 0)
-                .forEach(onLayer);
+                .forEach(total -> onLayer.accept(new Span(span.start(), next), total));
         if (!reply.getAfter().isEmpty()) {
             unasked.add(new Rest(new Span(span.start(), next), reply.getAfter()));
         }

@@ -7,6 +7,8 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
@@ -24,14 +26,17 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Walks the homes in key order, and reads the items that they list. A name has one home key, so the walk meets it once
+ * Walks some homes, a few at a time and each in key order, and reads the items that they list. A name has one home key, so the walk meets it once
  * however it moves, and unlike a search it may take any length of time. Each item costs a look-up on the ground.
  */
 final class HomeWalk {
-    /** Pages of homes whose items are being read at once. */
-    private static final int MAX_FETCHES = 4;
+    /** Pages of homes that are being listed, or whose items are being read, at once. */
+    private static final int MAX_PAGES = 8;
 
     private static final int MAX_GETS = 16;
+
+    /** @param after the last name listed, if a page has ended among the names of the first key */
+    private record Rest(Span span, ByteString after) {}
 
     private record Moved(ItemName name, LongSupplier time) {}
 
@@ -39,33 +44,39 @@ final class HomeWalk {
     private final ToLongFunction<Key> since;
     private final Predicate<ItemName> wanted;
     private final Runnable onEnd;
-    private final Span homes;
+    private final Set<String> layers;
     private final PageQueue<List<Item>> pages;
     private final List<Fetch> fetches = new ArrayList<>();
     /** Items that were no longer where their home had said. */
     private final ArrayDeque<Moved> moved = new ArrayDeque<>();
 
-    private Key from;
-    /** The last name listed, if a page has ended among the names of the key {@link #from}. */
-    private ByteString after = ByteString.EMPTY;
-
-    private boolean locating;
+    private final ArrayDeque<Rest> unlisted = new ArrayDeque<>();
+    private int locates;
     private boolean ended;
     private int gets;
 
-    /** @param since for a home key, the version up to which items are left out */
+    /**
+     * @param layers of all that is {@code wanted}, or empty
+     * @param since for a home key, the version up to which items are left out
+     */
     HomeWalk(
             Scope scope,
-            Span homes,
+            List<Span> homes,
+            Set<String> layers,
             ToLongFunction<Key> since,
             Predicate<ItemName> wanted,
             PageQueue<List<Item>> pages,
             Runnable onEnd) {
         this.scope = scope;
-        this.homes = homes;
+        this.layers =
+                layers.size() <= RequestLimits.MAX_LAYERS && scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_5
+                        ? layers
+                        : Set.of();
         this.since = since;
         this.wanted = wanted;
-        this.from = homes.start();
+        homes.stream()
+                .flatMap(span -> HomeTour.cut(span, scope.cluster.map).stream())
+                .forEach(span -> unlisted.add(new Rest(span, ByteString.EMPTY)));
         this.pages = pages;
         this.onEnd = onEnd;
     }
@@ -92,47 +103,50 @@ final class HomeWalk {
                     .countingFrom(next.time)
                     .resume();
         }
-        if (scope.hasEnded() || ended || locating || !moved.isEmpty()) {
+        if (scope.hasEnded() || ended || !moved.isEmpty()) {
             return;
         }
-        if (!from.isBefore(homes.end())) {
-            if (fetches.isEmpty() && gets == 0) {
-                ended = true;
-                onEnd.run();
-            }
-        } else if (fetches.size() < MAX_FETCHES && pages.room() > 0) {
-            locating = true;
+        if (unlisted.isEmpty() && locates == 0 && fetches.isEmpty() && gets == 0) {
+            ended = true;
+            onEnd.run();
+        }
+        while (!unlisted.isEmpty() && locates + fetches.size() < MAX_PAGES && pages.room() > 0) {
+            locates++;
             scope.renew();
+            Rest rest = unlisted.remove();
+            Key from = rest.span.start();
             LocateRequest request = LocateRequest.newBuilder()
                     .setFrom(Wire.of(from))
-                    .setAfter(after)
+                    .setAfter(rest.after)
                     .setSince(since.applyAsLong(from))
+                    .addAllOnlyLayers(layers)
                     .build();
-            new Locate(scope, from, request, this::located).resume();
+            new Locate(scope, from, request, reply -> located(rest, reply)).resume();
         }
     }
 
-    private void located(LocateReply reply) {
-        if (!Locate.leadsOn(scope, from, after, reply)) {
+    private void located(Rest rest, LocateReply reply) {
+        if (!Locate.leadsOn(scope, rest.span.start(), rest.after, reply)) {
             return;
         }
-        Key next = Wire.key(reply.getNext());
-        from = next;
-        after = reply.getAfter();
+        Span left = new Span(Wire.key(reply.getNext()), rest.span.end());
+        if (!left.isEmpty()) {
+            unlisted.addFirst(new Rest(left, reply.getAfter()));
+        }
         scope.renew();
         LongSupplier time = ExportTime.of(scope, reply);
         Set<ItemName> arriving = new HashSet<>();
         List<Item> items = new ArrayList<>();
         for (WireItem item : reply.getArrivingList()) {
             ItemName name = ItemName.of(item.getName());
-            if (isWanted(name) && arriving.add(name)) {
+            if (isWanted(name, rest) && arriving.add(name)) {
                 items.add(Get.item(name, item, time));
             }
         }
         Fetch fetch = new PageFetch(time);
         for (Place place : reply.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
-            if (isWanted(name) && !arriving.contains(name)) {
+            if (isWanted(name, rest) && !arriving.contains(name)) {
                 fetch.want(name, place);
             }
         }
@@ -140,13 +154,13 @@ final class HomeWalk {
             pages.add(items);
         }
         fetches.add(fetch);
-        locating = false;
+        locates--;
         fetch.resume();
         advance();
     }
 
-    private boolean isWanted(ItemName name) {
-        return homes.contains(name.homeKey()) && wanted.test(name);
+    private boolean isWanted(ItemName name, Rest rest) {
+        return rest.span.contains(name.homeKey()) && wanted.test(name);
     }
 
     private final class PageFetch extends Fetch {

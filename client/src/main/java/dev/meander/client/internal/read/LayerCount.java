@@ -28,7 +28,7 @@ public final class LayerCount {
                 .setCountLayers(layer == null)
                 .build();
         new HomeTour(scope, question, (start, reply) -> add(reply), () -> onCounts.accept(counts))
-                .onLayer(total -> counts.merge(total.getLayer(), total.getCount(), Long::sum))
+                .onLayer((home, total) -> counts.merge(total.getLayer(), total.getCount(), Long::sum))
                 .start();
     }
 

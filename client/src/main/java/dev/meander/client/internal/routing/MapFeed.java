@@ -92,6 +92,12 @@ public final class MapFeed {
         return calls.cluster() != 0;
     }
 
+    /** As the source last said, or 0. */
+    public int clusterVersion() {
+        Cursor latest = shared.cursor;
+        return latest == null ? 0 : latest.version();
+    }
+
     /** The address of a server that answered lately, or of the next one to try. */
     public String source() {
         return sources.get(source % sources.size());

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -284,6 +285,7 @@ public final class LocateService {
 
     private static void list(HomeState state, long from, LocateRequest request, long end, LocateReply.Builder reply) {
         ItemName last = ItemName.of(request.getAfter());
+        Set<String> layers = Set.copyOf(request.getOnlyLayersList());
         long next = from;
         // Items on their way carry their values, so those end a page early.
         for (int read = 0;
@@ -296,7 +298,8 @@ public final class LocateService {
             next = state.table()
                     .list(next, request.getSince(), (name, row) -> some.add(new Listed(new ItemName(name), row)));
             read += Math.max(some.size(), SKIPPED_PAGE_ROWS);
-            some.removeIf(listed -> listed.name.homeKey().cell() >= end
+            some.removeIf(listed -> (!layers.isEmpty() && !layers.contains(listed.name.layer()))
+                    || listed.name.homeKey().cell() >= end
                     || (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0));
             if (some.size() > MAX_LISTED) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
