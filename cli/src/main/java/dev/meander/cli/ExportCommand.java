@@ -2,7 +2,9 @@ package dev.meander.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
+import dev.meander.client.Pages;
 import dev.meander.transfer.Format;
 import dev.meander.transfer.PageWriter;
 import dev.meander.transfer.WholeFile;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +44,9 @@ final class ExportCommand extends ClientCommand {
 
     @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name, or csv.")
     private @Nullable Format format;
+
+    private static final long FEW_BYTES = 8 << 20;
+    private static final long ITEM_BYTES = 256;
 
     private final AtomicLong written = new AtomicLong();
 
@@ -90,15 +96,45 @@ final class ExportCommand extends ClientCommand {
         Format chosen =
                 Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise);
         boolean table = chosen == Format.CSV || chosen == Format.TSV;
-        PageWriter writer = new PageWriter(chosen, packed, !table || client.anyHasFields(layers));
         client.async().setScratchFolder(SCRATCH);
-        client.export(layers, page -> {
+        // A table's header depends on all its items, which takes a reading of its own unless they are few.
+        List<Item> few = table && !layers.isEmpty() ? readIfFew(client) : null;
+        PageWriter writer = new PageWriter(
+                chosen,
+                packed,
+                !table
+                        || (few == null
+                                ? client.anyHasFields(layers)
+                                : few.stream().anyMatch(Item::hasFieldsOrExpires)));
+        Consumer<List<Item>> onPage = page -> {
             writer.accept(page);
             written.addAndGet(page.size());
-        });
+        };
+        if (few == null) {
+            client.export(layers, onPage);
+        } else {
+            onPage.accept(few);
+        }
         writer.finish();
         if (packed instanceof GZIPOutputStream gzip) {
             gzip.finish();
+        }
+    }
+
+    private @Nullable List<Item> readIfFew(MeanderClient client) {
+        List<Item> items = new ArrayList<>();
+        try (Pages<List<Item>> pages = client.async().export(layers)) {
+            for (long bytes = 0; bytes < FEW_BYTES; ) {
+                Optional<List<Item>> page = pages.next().join();
+                if (page.isEmpty()) {
+                    return items;
+                }
+                items.addAll(page.get());
+                bytes += page.get().stream()
+                        .mapToLong(item -> ITEM_BYTES * (1 + item.fields().size()) + item.value().length)
+                        .sum();
+            }
+            return null;
         }
     }
 }

@@ -213,8 +213,7 @@ public final class AsyncClient implements AutoCloseable {
         CompletableFuture<?> unused = pages.next().whenComplete((page, error) -> {
             if (error != null) {
                 found.completeExceptionally(error);
-            } else if (page.isEmpty()
-                    || page.get().stream().anyMatch(item -> !item.fields().isEmpty() || item.timeLeft() != null)) {
+            } else if (page.isEmpty() || page.get().stream().anyMatch(Item::hasFieldsOrExpires)) {
                 pages.close();
                 found.complete(page.isPresent());
             } else {

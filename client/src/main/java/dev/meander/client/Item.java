@@ -62,4 +62,8 @@ public record Item(
         return layer + "/" + id + " at " + lat + "," + lon + " (version " + version + ", " + value.length + " bytes)"
                 + (fields.isEmpty() ? "" : " " + fields);
     }
+
+    public boolean hasFieldsOrExpires() {
+        return !fields.isEmpty() || timeLeft != null;
+    }
 }

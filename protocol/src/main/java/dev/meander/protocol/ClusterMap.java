@@ -40,6 +40,9 @@ public final class ClusterMap {
     /** About a millisecond of work at each end. */
     private static final int PAGE = 500;
 
+    /** For a client that cannot begin before it has the page, and whose code is not compiled yet. */
+    private static final int SHORT_PAGE = 16;
+
     /** A search that needs one range often needs the next few. */
     private static final int ROUTES_PER_WANTED_KEY = 8;
 
@@ -377,13 +380,14 @@ public final class ClusterMap {
             return (route == null ? reply : reply.addRanges(route.hint())).build();
         }
         long since = request.getFeed() == feed ? request.getPosition() : 0;
+        boolean awaited = since == 0 ? log.size() > PAGE : request.getWantedCount() > 0;
         for (MapLog.Entry entry : log.after(since)) {
             if (entry instanceof Listed listed) {
                 reply.addServers(listed.server);
             } else {
                 reply.addRanges(((Route) entry).peek());
             }
-            if (reply.getRangesCount() == PAGE) {
+            if (reply.getRangesCount() == (awaited ? SHORT_PAGE : PAGE)) {
                 reply.setPosition(entry.position).setMore(true);
                 break;
             }

@@ -35,6 +35,10 @@ final class MapLog {
         }
     }
 
+    int size() {
+        return entries.size() - removed;
+    }
+
     void clear() {
         entries.clear();
         removed = 0;
