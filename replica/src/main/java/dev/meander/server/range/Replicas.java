@@ -132,7 +132,7 @@ public final class Replicas {
                 services.loop().random().nextLong(1, Long.MAX_VALUE),
                 services.loop().nanos());
         this.table = new ReplicaTable(services, saved.removed());
-        this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved.node());
+        this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved);
         this.syncMonitor = new SyncMonitor(services.loop(), intervals, persistence.work);
         this.disk = disk;
         this.history = history;

@@ -69,8 +69,8 @@ public final class ReplicaTable {
         return replica <= removed.getOrDefault(range, 0L);
     }
 
-    /** Only for the very replica that was removed last, which then stands in for the mark. */
-    public void readmit(long range) {
+    /** Only once something stands in for the mark: the very replica that was removed last, or the saved descriptor of an absorber. */
+    public void forgetRemoval(long range) {
         removed.remove(range);
     }
 

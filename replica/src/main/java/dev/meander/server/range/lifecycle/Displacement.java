@@ -127,7 +127,7 @@ public final class Displacement {
         if (ballot == null) {
             return copy;
         }
-        table.readmit(range);
+        table.forgetRemoval(range);
         persistence.changes().deleteRecord(-range);
         return ballot.getTerm() < copy.getRaft().getTerm()
                 ? copy

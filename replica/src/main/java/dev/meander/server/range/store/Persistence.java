@@ -3,7 +3,6 @@ package dev.meander.server.range.store;
 import static dev.meander.server.base.Counters.Event.CHECKPOINTS;
 import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
-import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
 import dev.meander.protocol.RangeKind;
@@ -59,6 +58,7 @@ public final class Persistence implements ReplicaHost.Store {
 
     private final Services services;
     private final ReplicaTable table;
+    private final RemovalMarks marks;
     private final RollbackDetector rollback;
     private final Runnable flushSoon;
 
@@ -80,7 +80,7 @@ public final class Persistence implements ReplicaHost.Store {
     private boolean full;
     private boolean identityChanged = true;
     private List<Server> savedServers = List.of();
-    private long savedMapPosition;
+
     private long savedClock;
     private long checkpointNanos;
     private int checkpointsInFlight;
@@ -102,7 +102,9 @@ public final class Persistence implements ReplicaHost.Store {
             RollbackDetector rollback,
             Runnable flushSoon,
             Disk disk,
-            NodeRecord saved) {
+            SavedState state) {
+        NodeRecord saved = state.node();
+        this.marks = new RemovalMarks(services.map(), table, state);
         this.services = services;
         this.table = table;
         this.rollback = rollback;
@@ -219,7 +221,7 @@ public final class Persistence implements ReplicaHost.Store {
         savedReplicas.remove(replica.id());
         changes.deleteRecord(replica.id());
         pending.removed(replica.id(), changes);
-        changes.putRecord(-replica.id(), Longs.toByteArray(replica.self()));
+        marks.add(replica, changes);
     }
 
     @Override
@@ -454,15 +456,16 @@ public final class Persistence implements ReplicaHost.Store {
             rollback.save(node, peer -> DiskPeers.isGone(services.map(), peer));
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
-        if (savedMapPosition != services.map().position()) {
-            savedMapPosition = services.map().position();
-            List<Server> servers = services.map().servers();
-            if (!servers.equals(savedServers)) {
-                savedServers = servers;
-                changes.putRecord(
-                        SavedState.SERVERS_RECORD,
-                        MapReply.newBuilder().addAllServers(servers).build().toByteArray());
-            }
+        List<Server> servers = services.map().servers();
+        if (marks.sweep(changes) || !servers.equals(savedServers)) {
+            savedServers = servers;
+            changes.putRecord(
+                    SavedState.SERVERS_RECORD,
+                    MapReply.newBuilder()
+                            .addAllServers(servers)
+                            .addAllRanges(marks.absorbers())
+                            .build()
+                            .toByteArray());
         }
     }
 }

@@ -16,6 +16,7 @@ import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.PairReport;
 import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RemnantRecords;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
@@ -28,7 +29,9 @@ import java.util.random.RandomGenerator;
  * What a server finds on its disk, with the log replayed over the checkpoint. A replica's record has its range's id,
  * and the mark that a removed one leaves has that id negated. One that has both is sealed.
  *
+ * @param servers with the absorbers of {@link RemovalMarks}
  * @param removed the last replica id of each range that has left this server
+ * @param marked those ranges, as far as their {@link RemovalMarks} describe them
  * @param pendingRecords the ids of the {@link PendingRecords} whose changes {@code replicas} now hold
  */
 public record SavedState(
@@ -36,6 +39,7 @@ public record SavedState(
         MapReply servers,
         List<ReplicaRecord> replicas,
         Map<Long, Long> removed,
+        List<RangeDescriptor> marked,
         List<Long> pendingRecords,
         RemnantRecords remnants,
         Map<Long, byte[]> feedHistory) {
@@ -74,6 +78,7 @@ public record SavedState(
         RemnantRecords remnants = RemnantRecords.getDefaultInstance();
         List<ReplicaRecord> replicas = new ArrayList<>();
         Map<Long, Long> removed = new HashMap<>();
+        List<RangeDescriptor> marked = new ArrayList<>();
         Map<Long, List<Change>> pending = PendingRecords.read(recovered.records());
         List<Long> pendingRecords = new ArrayList<>();
         Map<Long, byte[]> feedHistory = new HashMap<>();
@@ -96,6 +101,7 @@ public record SavedState(
                 pendingRecords.add(id);
             } else if (id < 0) {
                 removed.put(-id, Longs.fromByteArray(entry.getValue()));
+                RemovalMarks.rangeIn(entry.getValue()).ifPresent(marked::add);
             } else {
                 ReplicaRecord record = Protos.parse(ReplicaRecord.parser(), entry.getValue());
                 RaftState raft = Raft.replay(record.getRaft(), logged.getOrDefault(id, List.of()));
@@ -123,6 +129,6 @@ public record SavedState(
                 .addAllPairReports(pairReports)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
                 .build();
-        return new SavedState(node, servers, replicas, removed, pendingRecords, remnants, feedHistory);
+        return new SavedState(node, servers, replicas, removed, marked, pendingRecords, remnants, feedHistory);
     }
 }
