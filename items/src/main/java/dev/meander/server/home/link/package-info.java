@@ -5,6 +5,7 @@
  * reply has brought.
  *
  * <p>A {@code GroundLink} carries the calls to one other server, for all its ranges. Only so many bytes may lie unread
- * there, and a slow server gets the steps of all its ranges together ({@code LinkWindow}).
+ * there, and a slow server gets the steps of all its ranges together ({@code LinkWindow}). A range that holds a
+ * crowd does not wait until it is slow: it tells each home how long to rest between calls ({@code LoadEstimator}).
  */
 package dev.meander.server.home.link;
