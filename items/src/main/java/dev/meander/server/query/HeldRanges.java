@@ -95,7 +95,7 @@ final class HeldRanges implements AutoCloseable {
         return clock.leastAt(askedNanos) + replica.leaseNanos();
     }
 
-    /** Tells the caller what it must have confirmed, and when the rows were read. */
+    /** Tells the caller what it must have confirmed. */
     void describe(Message.Builder reply, WitnessTokens tokens) {
         if (claim.getGroupsCount() > 0) {
             for (Members group : claim.getGroupsList()) {
@@ -104,11 +104,12 @@ final class HeldRanges implements AutoCloseable {
             }
             reply.setLease(claim);
         }
-        if (reply.hasQueryReply()) {
-            QueryReply.Builder rows = reply.getQueryReplyBuilder();
-            rows.setReadAtNanos(readAtNanos)
-                    .setNotesFromNanos(Math.max(0, clock.mostAt(nowNanos) - 1000 * rows.getWindowMicros()));
-        }
+    }
+
+    /** Tells it when the rows were read, and from when their notes are. */
+    void addTimes(QueryReply.Builder rows) {
+        rows.setReadAtNanos(readAtNanos)
+                .setNotesFromNanos(Math.max(0, clock.mostAt(nowNanos) - 1000 * rows.getWindowMicros()));
     }
 
     private void addTokens(List<Long> voters, WitnessTokens tokens) {

@@ -186,14 +186,10 @@ public final class QueryService {
                 reply);
     }
 
+    /** It only chooses a lane of the queue, and so does without the lock. */
     private long rangeFrom(Key key) {
-        services.layout().lockRead();
-        try {
-            Replica replica = replicas.ceiling(key);
-            return replica == null ? 0 : replica.id();
-        } finally {
-            services.layout().unlockRead();
-        }
+        Replica replica = replicas.ceiling(key);
+        return replica == null ? 0 : replica.id();
     }
 
     /** As {@link Read}, with the ranges that it holds. */
@@ -276,7 +272,7 @@ public final class QueryService {
                 area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
         boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
-        reply.setWhole(whole && request.getSpansCount() == 0);
+        reply.setWhole(whole && request.getSpansCount() == 0 && !reply.hasGaveUpAtM());
         if (request.getWindowMicros() > 0 && !whole) {
             // A sole reply needs only the notes that are not complete, however long it has waited.
             long windowNanos =
@@ -301,6 +297,7 @@ public final class QueryService {
         int shares = ranges.held().size();
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
         services.counters().count(QUERIES);
+        ranges.addTimes(reply);
         return services.clusterTime()
                 .tell(Message.newBuilder())
                 .setNanos(nowNanos)

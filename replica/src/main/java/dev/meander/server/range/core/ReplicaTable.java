@@ -12,6 +12,7 @@ import dev.meander.wire.RangeDescriptor;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class ReplicaTable {
     private final Map<Long, Replica> byId = new HashMap<>();
 
     private final TreeMap<Key, Replica> byStart = new TreeMap<>();
+
+    /** A copy of {@link #byStart}, in which a search for a key misses the cache twice and not twice for each level. */
+    private volatile Starts starts = new Starts(byStart);
 
     /** The last replica id of each range that has been removed from here, so that no late message revives it. */
     private final Map<Long, Long> removed;
@@ -40,15 +44,13 @@ public final class ReplicaTable {
     }
 
     public @Nullable Replica owning(Key key) {
-        Map.Entry<Key, Replica> entry = byStart.floorEntry(key);
-        return entry != null && entry.getValue().span().contains(key) ? entry.getValue() : null;
+        Replica first = ceiling(key);
+        return first != null && first.span().contains(key) ? first : null;
     }
 
-    /** The first replica that ends after the key. */
+    /** The first replica that ends after the key. Without the layout's lock, it may be out of date. */
     public @Nullable Replica ceiling(Key key) {
-        Replica owner = owning(key);
-        Map.Entry<Key, Replica> next = owner == null ? byStart.higherEntry(key) : null;
-        return next == null ? owner : next.getValue();
+        return starts.ceiling(key);
     }
 
     /** In key order. A view. */
@@ -87,6 +89,7 @@ public final class ReplicaTable {
         services.layout().write(() -> {
             byId.put(replica.id(), replica);
             byStart.put(replica.span().start(), replica);
+            starts = new Starts(byStart);
         });
     }
 
@@ -94,7 +97,35 @@ public final class ReplicaTable {
         services.layout().write(() -> {
             byId.remove(replica.id());
             byStart.remove(replica.span().start());
+            starts = new Starts(byStart);
         });
         removed.put(replica.id(), replica.self());
+    }
+
+    private static final class Starts {
+        private final long[] cells;
+        private final long[] hashes;
+        private final Replica[] replicas;
+
+        Starts(SortedMap<Key, Replica> byStart) {
+            cells = byStart.keySet().stream().mapToLong(Key::cell).toArray();
+            hashes = byStart.keySet().stream().mapToLong(Key::hash).toArray();
+            replicas = byStart.values().toArray(Replica[]::new);
+        }
+
+        @Nullable
+        Replica ceiling(Key key) {
+            int after = 0;
+            for (int high = cells.length; after < high; ) {
+                int middle = (after + high) >>> 1;
+                if (cells[middle] < key.cell() || (cells[middle] == key.cell() && hashes[middle] <= key.hash())) {
+                    after = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            int at = after > 0 && key.isBefore(replicas[after - 1].span().end()) ? after - 1 : after;
+            return at < replicas.length ? replicas[at] : null;
+        }
     }
 }
