@@ -63,25 +63,7 @@ final class Scored {
 
     /** Puts the entry of this rank in its place, and the lower ones before it. */
     void select(int rank) {
-        long[] all = entries;
-        int n = size;
-        int top = 0;
-        for (int i = 0; i < n; i++) {
-            top = Math.max(top, (int) (all[i] >>> 49));
-        }
-        int[] counts = new int[64];
-        int floor = top - 63;
-        for (int i = 0; i < n; i++) {
-            counts[Math.max(0, (int) (all[i] >>> 49) - floor) & 63]++;
-        }
-        int bucket = 63;
-        int upTo = n;
-        while (upTo - counts[bucket] > rank) {
-            upTo -= counts[bucket--];
-        }
-        partitionBelow(0, n, (long) (floor + bucket + 1) << 49);
-        int from = bucket == 0 ? 0 : partitionBelow(0, upTo, (long) (floor + bucket) << 49);
-        for (int low = from, high = upTo - 1; low < high; ) {
+        for (int low = 0, high = size - 1; low < high; ) {
             random = random * 1_664_525 + 1_013_904_223;
             swap(low + (int) ((Integer.toUnsignedLong(random) * (high - low + 1)) >>> Integer.SIZE), high);
             int place = partitionBelow(low, high, entries[high]);
