@@ -65,23 +65,13 @@ final class Scored {
     void select(int rank) {
         for (int low = 0, high = size - 1; low < high; ) {
             random = random * 1_664_525 + 1_013_904_223;
-            int between = low + 1 + (int) ((Integer.toUnsignedLong(random) * (high - low - 1)) >>> Integer.SIZE);
-            long least = Math.min(entries[between], Math.min(entries[low], entries[high]));
-            long most = Math.max(entries[between], Math.max(entries[low], entries[high]));
-            long middle = entries[low] ^ entries[between] ^ entries[high] ^ least ^ most;
-            pivots[0] = least + 1;
-            pivots[1] = middle;
-            pivots[2] = middle;
-            pivots[3] = middle;
-            pivots[4] = most;
-            int place = partitionBelow(low, high + 1, pivots[5 * (rank - low) / (high - low + 1)]);
-            int before = (rank - place) >> 31;
-            low += (place - low) & ~before;
-            high += (place - 1 - high) & before;
+            swap(low + (int) ((Integer.toUnsignedLong(random) * (high - low + 1)) >>> Integer.SIZE), high);
+            int place = partitionBelow(low, high, entries[high]);
+            swap(place, high);
+            low = place <= rank ? place + 1 : low;
+            high = place >= rank ? place - 1 : high;
         }
     }
-
-    private final long[] pivots = new long[5];
 
     /** Moves the lowest entry to the end. */
     void putLeastLast() {
