@@ -35,7 +35,6 @@ final class Candidates {
         this.circle = circle;
         this.ruler = ruler;
         this.limit = limit;
-        many = limit;
         this.hits = hits;
         this.rows = scratch;
         reachScore = Ruler.mostScore(circle.radiusMeters());
@@ -80,15 +79,8 @@ final class Candidates {
 
     /** Trims if the shorter reach is likely to repay it. */
     void trimIfMany() {
-        if (rows.size() >= many) {
-            many = limit + limit / 4 + 1;
-            int nth = narrow();
-            if (rows.size() > limit) {
-                settle(nth);
-            } else {
-                pending = nth;
-                pendingSize = rows.size();
-            }
+        if (rows.size() >= (last == null ? limit : limit + limit / 4)) {
+            trim();
         }
     }
 
@@ -97,14 +89,6 @@ final class Candidates {
         if (rows.size() == trimmed) {
             return;
         }
-        settle(pendingSize == rows.size() ? pending : narrow());
-    }
-
-    int many, pending, pendingSize = -1;
-
-    private int narrow() {
-        pendingSize = -1;
-        trimmed = -1;
         int nth;
         do {
             nth = reachScore;
@@ -114,14 +98,6 @@ final class Candidates {
             }
         } while (mayRepeat && markRepeats(countUpTo(nth + 2 * Ruler.ERROR)));
         int end = countUpTo(nth + 2 * Ruler.ERROR);
-        rows.truncate(end);
-        reachScore = Math.min(reachScore, nth + 2 * Ruler.ERROR);
-        return nth;
-    }
-
-    private void settle(int nth) {
-        int end = rows.size();
-        pendingSize = -1;
         int sure = rows.partition(0, end, nth - 2 * Ruler.ERROR - 1);
         PriorityQueue<Pile> doubtful = measure(sure, end);
         rows.truncate(sure);
