@@ -41,7 +41,6 @@ final class Lane {
 
     // Of the batch that was sent last.
     private List<Queued> unsaved = List.of();
-    private boolean mostlyNew = true;
     private boolean hasRetried;
     private long tookNanos;
     private @Nullable Throwable failure;
@@ -118,11 +117,10 @@ final class Lane {
         long progressNanos = System.nanoTime();
         for (long pauseMillis = 10; ; pauseMillis = Math.min(MAX_PAUSE_MILLIS, pauseMillis * 2)) {
             // Only an ordinary write outranks one that is in doubt.
-            List<Outcome> outcomes = attempt(mostlyNew && !inDoubt);
+            List<Outcome> outcomes = attempt(!inDoubt);
             inDoubt |= outcomes.stream()
                     .map(Outcome::error)
                     .anyMatch(error -> error != null && error.code() == ErrorCode.OUTCOME_UNKNOWN);
-            mostlyNew = 2 * outcomes.stream().filter(Outcome::existed).count() < outcomes.size();
             Optional<MeanderException> worst = outcomes.stream()
                     .map(Outcome::error)
                     .filter(Objects::nonNull)
@@ -143,10 +141,9 @@ final class Lane {
         }
     }
 
-    private List<Outcome> attempt(boolean likelyNew) {
+    private List<Outcome> attempt(boolean packed) {
         try {
-            return sender.send(Lists.transform(unsaved, Queued::write), likelyNew)
-                    .join();
+            return sender.send(Lists.transform(unsaved, Queued::write), packed).join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof MeanderException error) {
                 return Collections.nCopies(unsaved.size(), new Outcome(0, false, error));

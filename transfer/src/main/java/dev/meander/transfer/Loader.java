@@ -43,11 +43,11 @@ public final class Loader implements Consumer<Row> {
 
     /** One client. Any thread may call it. */
     public interface Sender {
-        /** {@link AsyncClient#load} if the items are likely to be new, and otherwise {@link AsyncClient#batch}. */
-        CompletableFuture<List<Outcome>> send(List<Write> writes, boolean likelyNew);
+        /** {@link AsyncClient#load} if they may go {@code packed}, and otherwise {@link AsyncClient#batch}. */
+        CompletableFuture<List<Outcome>> send(List<Write> writes, boolean packed);
 
         static Sender of(AsyncClient client) {
-            return (writes, likelyNew) -> likelyNew ? client.load(writes) : client.batch(writes);
+            return (writes, packed) -> packed ? client.load(writes) : client.batch(writes);
         }
     }
 

@@ -100,8 +100,8 @@ class LoaderTest {
     @Test
     void aRowInDoubtIsSentAgainAsAnOrdinaryWrite() {
         List<Boolean> asNew = new CopyOnWriteArrayList<>();
-        Loader.Sender sender = (_, likelyNew) -> {
-            asNew.add(likelyNew);
+        Loader.Sender sender = (_, packed) -> {
+            asNew.add(packed);
             return CompletableFuture.completedFuture(
                     List.of(asNew.size() == 1 ? failure(ErrorCode.OUTCOME_UNKNOWN) : new Outcome(1, false, null)));
         };

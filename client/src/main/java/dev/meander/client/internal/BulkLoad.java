@@ -116,8 +116,9 @@ public final class BulkLoad {
 
     /** The second half. Gives the outcomes of all the writes. */
     public CompletableFuture<List<Outcome>> writeRest(ClientLoops loops) {
-        int[] rest = IntStream.range(0, outcomes.length)
+        int[] rest = IntStream.concat(Arrays.stream(order), IntStream.range(0, outcomes.length))
                 .filter(i -> outcomes[i] == null)
+                .distinct()
                 .toArray();
         if (rest.length == 0) {
             return CompletableFuture.completedFuture(List.of(outcomes));

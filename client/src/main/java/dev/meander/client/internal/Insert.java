@@ -104,7 +104,7 @@ final class Insert {
             } else if (mayHaveTakenEffect()) {
                 scope.fail(Errors.of(reply.getFailure()));
             } else {
-                // Its stamp or epoch does not suit the home. Ordinary writes sort that out.
+                // The home wants ordinary writes: the items exist, or the stamp or epoch does not suit it.
                 done.run();
             }
         });

@@ -196,6 +196,11 @@ public final class Replicas {
         residency.setImporting(importing);
     }
 
+    /** Whether the machine keeps the loop from running so much that more of it could cost this server its leads. */
+    public boolean isNearlyStarved() {
+        return peers.isNearlyStarved();
+    }
+
     /** See {@link Residency#endImport}. */
     public int endImport(int threads) {
         return residency.endImport(threads);

@@ -207,6 +207,10 @@ public final class Peers {
         return stopping || !host.hasRoom() || host.isDiskStuck() || starvation.isStraggling();
     }
 
+    public boolean isNearlyStarved() {
+        return starvation.isNear();
+    }
+
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
     public boolean canLead(long node) {
         Peer peer = peers.get(node);

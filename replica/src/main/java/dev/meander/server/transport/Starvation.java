@@ -86,6 +86,11 @@ final class Starvation {
         return (long) Math.max(delayNanos, lateNanos / (TIMES_THE_PEERS - 1));
     }
 
+    /** Whether its delay is most of the way to a straggler's. */
+    boolean isNear() {
+        return delayNanos > LEAST_DELAY_NANOS * 0.6;
+    }
+
     boolean isStraggling() {
         return straggling;
     }

@@ -93,8 +93,8 @@ public final class Restore {
 
     private void load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
             throws IOException {
-        Loader.Sender sender = (writes, likelyNew) -> Loader.Sender.of(client.async())
-                .send(writes.stream().map(write -> write.restoring(number)).toList(), likelyNew);
+        Loader.Sender sender = (writes, packed) -> Loader.Sender.of(client.async())
+                .send(writes.stream().map(write -> write.restoring(number)).toList(), packed);
         Loader loader = new Loader(
                 List.of(sender),
                 servers,

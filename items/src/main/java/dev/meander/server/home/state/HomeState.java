@@ -142,6 +142,13 @@ public final class HomeState implements RangeState {
         rows.offer(name, row, forgotten);
     }
 
+    /** Whether a bulk insert that has these among its names is no repeat, and would probably be skipped whole. */
+    public boolean wouldSkip(long insert, Stream<ItemName> sample) {
+        return inserts.get(insert) == null
+                && sample.allMatch(name ->
+                        span.contains(name.homeKey()) && table().get(name).exists());
+    }
+
     public List<Pending> pending() {
         return pending.all();
     }

@@ -109,7 +109,7 @@ public final class InsertService {
 
     private void tick(long dueNanos) {
         long now = services.loop().nanos();
-        pace.tick(now - dueNanos, hasCallers());
+        pace.tick(replicas.isNearlyStarved() ? Long.MAX_VALUE : now - dueNanos, hasCallers());
         long period = services.clock().now()
                 / (ImportPace.TICK_NANOS / 1000 * (1 + services.map().serverCount() / SERVERS_PER_TICK));
         if (period != releasedPeriod) {
@@ -185,6 +185,10 @@ public final class InsertService {
             Failure stale =
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));
+        } else if (leader.state.wouldSkip(items.request.getId(), items.sample())) {
+            // It is not worth logging. It has waited for its turn, which paces the single writes that follow.
+            skipped += items.size();
+            reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist"));
         } else {
             new BulkInsert(leader, items, reply).begin();
         }

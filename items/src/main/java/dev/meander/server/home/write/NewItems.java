@@ -18,9 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A client's bulk insert, checked and indexed. It is made away from the loop. */
 final class NewItems {
+    private static final int SAMPLE = 8;
+
     /** With the cells filled in. */
     final InsertRequest request;
 
@@ -56,6 +59,11 @@ final class NewItems {
 
     int size() {
         return keys.size();
+    }
+
+    /** A few of its names, from anywhere in it. */
+    Stream<ItemName> sample() {
+        return positions.keySet().stream().limit(SAMPLE);
     }
 
     /** Less than 0 if it has no such item. */
