@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -28,6 +29,9 @@ final class Jvm {
     private static final String MARK = "-Dmeander.process=";
     private static final String ERROR_FILE = "-XX:ErrorFile=";
     private static final String CRASH = ".crash";
+    private static final String SERVER_OPTS = "MEANDER_SERVER_OPTS";
+    private static final Pattern KEEPS_COLLECTOR =
+            Pattern.compile("\\+Use(G1|Z|Serial|Parallel|Shenandoah)GC|-Xmx[0-9]{1,3}[mM]");
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
     private Jvm() {}
@@ -57,7 +61,7 @@ final class Jvm {
             command.add(ERROR_FILE + log + CRASH);
             command.addAll(Splitter.on(CharMatcher.whitespace())
                     .omitEmptyStrings()
-                    .splitToList(System.getenv().getOrDefault("MEANDER_SERVER_OPTS", "")));
+                    .splitToList(System.getenv().getOrDefault(SERVER_OPTS, "")));
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
             command.addAll(args);
             OwnerOnly.createDirectories(Objects.requireNonNull(log.getParent()));
@@ -119,9 +123,22 @@ final class Jvm {
                 "-XX:CICompilerCount=" + Math.min(cores, 4));
     }
 
-    private static List<String> flags(String resource) throws IOException {
-        return Resources.readLines(Resources.getResource(Jvm.class, resource), UTF_8).stream()
-                .filter(line -> line.startsWith("-"))
-                .toList();
+    /** For a server with these other flags, by the rule of the {@code meander} script. */
+    static List<String> collectorFlags(List<String> others, Map<String, String> environment) {
+        Stream<String> variables = Stream.of(SERVER_OPTS, "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
+                .map(name -> environment.getOrDefault(name, ""));
+        return Stream.concat(others.stream(), variables).anyMatch(KEEPS_COLLECTOR.asPredicate())
+                ? List.of()
+                : flags("collector.flags");
+    }
+
+    private static List<String> flags(String resource) {
+        try {
+            return Resources.readLines(Resources.getResource(Jvm.class, resource), UTF_8).stream()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -113,6 +113,7 @@ final class Processes {
             file.gatewayPid = process.pid();
         } else {
             Entry node = file.node(name);
+            flags.addAll(Jvm.collectorFlags(flags, System.getenv()));
             process = Jvm.start(mark, node.prefix, flags, ServerProcess.class, serverArguments(file, node), log);
             node.pid = process.pid();
         }

@@ -105,6 +105,8 @@ final class StallWatch implements AutoCloseable {
                         (runtime.totalMemory() - runtime.freeMemory()) >> 20,
                         runtime.maxMemory() >> 20,
                         ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                // A concurrent collector's cycles stop nothing.
+                                .filter(collector -> !collector.getName().endsWith("Cycles"))
                                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                                 .sum());
     }

@@ -17,7 +17,8 @@
  *       each part ({@code ground.SplitSampler}).
  *   <li><b>Memory is short.</b> One CLOCK hand goes round all pages. It evicts those that are clean and unused, and
  *       cuts up large ones. If a page must go before a checkpoint has its changes, a later read of it waits for that
- *       checkpoint.
+ *       checkpoint. The hand moves in slices of about a millisecond, and keeps a little room free for the reads that
+ *       begin between them ({@code RowBudget}).
  * </ol>
  */
 package dev.meander.server.range.memory;
