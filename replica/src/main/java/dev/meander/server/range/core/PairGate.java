@@ -4,6 +4,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.CommitGate;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.Member;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
@@ -21,9 +22,23 @@ public final class PairGate implements CommitGate {
     /** A leader that cannot get its report recorded for so long may lack links that its partner has. */
     private static final int HAND_OVER_TICKS = 20;
 
-    private final Replica replica;
+    /** What this server knows of the cluster's records of pairs. */
+    public interface Records {
+        /** Whether two servers must be recorded as a pair before they commit a write that a third lacks. */
+        boolean hasPairReports();
+
+        /** Whether this server and that node are recorded as a pair. If not, it reports them, and wakes the leaders once they are. */
+        boolean mayCommitWith(long partner);
+
+        /** Whether enough servers to record a pair have been heard just now. */
+        boolean reachesRecorders();
+    }
+
+    private final Member replica;
+    private final RangeKind kind;
+    private final Runnable wake;
     private final Raft raft;
-    private final ReplicaHost host;
+    private final Records host;
     private final Peers peers;
     private final LongFunction<Command> commands;
 
@@ -38,17 +53,19 @@ public final class PairGate implements CommitGate {
 
     private int closedTicks;
 
-    PairGate(Replica replica, ReplicaHost.Parts parts, LongFunction<Command> commands) {
+    PairGate(Member replica, Records host, Peers peers, LongFunction<Command> commands, Runnable wake) {
         this.replica = replica;
         this.raft = replica.raft();
-        this.host = parts.host();
-        this.peers = parts.peers();
+        this.host = host;
+        this.peers = peers;
+        this.kind = RangeKind.of(replica.descriptor());
+        this.wake = wake;
         this.commands = commands;
     }
 
     @Override
     public boolean isOn() {
-        return replica.kind() == RangeKind.GROUND && host.hasPairReports();
+        return kind == RangeKind.GROUND && host.hasPairReports();
     }
 
     @Override
@@ -78,7 +95,7 @@ public final class PairGate implements CommitGate {
             held = index;
             // A follower that is fed in batches gets its entries with the round, and says so in its reply.
             var _ = raft.confirm();
-            replica.wake();
+            wake.run();
         }
         return false;
     }
@@ -101,7 +118,7 @@ public final class PairGate implements CommitGate {
         RangeDescriptor range = replica.descriptor();
         return raft.received(voter) >= overdue
                 && !peers.isOverdue(Ids.nodeOf(voter))
-                && (replica.kind() == RangeKind.HOME
+                && (kind == RangeKind.HOME
                         || voter == range.getJoining()
                         || voter == range.getLeaving()
                         || range.getReadersList().contains(voter));
@@ -119,7 +136,7 @@ public final class PairGate implements CommitGate {
     }
 
     private long passed() {
-        return replica.kind() == RangeKind.HOME ? shown : raft.commit();
+        return kind == RangeKind.HOME ? shown : raft.commit();
     }
 
     void tick() {

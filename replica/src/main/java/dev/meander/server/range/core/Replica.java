@@ -121,7 +121,7 @@ public final class Replica implements Member {
         this.quiescence = new Quiescence(this, intervals, peers::view, loop::nanos);
         this.lease = new LeaseHolder(this, quiescence, new LeaseOwner(), intervals, loop::nanos, loop.random());
         this.applier = new Applier(this, parts, record.getRaft().getBaseIndex());
-        this.pairGate = new PairGate(this, parts, applier::commandAt);
+        this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
         this.role = new RoleTracker(this, parts);

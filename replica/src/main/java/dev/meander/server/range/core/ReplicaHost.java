@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica needs of its server. It sees the server through nothing else. */
-public interface ReplicaHost {
+public interface ReplicaHost extends PairGate.Records {
     /** For constructors only: each part of a replica keeps the few that it uses. */
     record Parts(
             Services services,
@@ -95,15 +95,6 @@ public interface ReplicaHost {
 
     /** False if a recovery may have given this server up. */
     boolean mayWrite(Replica replica);
-
-    /** Whether two servers must be recorded as a pair before they commit a write that a third lacks. */
-    boolean hasPairReports();
-
-    /** Whether this server and that node are recorded as a pair. If not, it reports them, and wakes the leaders once they are. */
-    boolean mayCommitWith(long partner);
-
-    /** Whether enough servers to record a pair have been heard just now. */
-    boolean reachesRecorders();
 
     /** How far the disks of the replica's voters have got. */
     List<DiskProgress> progressOfVoters(Replica replica);
