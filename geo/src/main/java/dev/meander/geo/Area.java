@@ -6,7 +6,10 @@ import java.util.List;
 public sealed interface Area permits Vicinity, Box, Polygon {
     boolean contains(double lat, double lon);
 
-    /** Sorted spans, no two touching, that hold the key of every position in the area. */
+    /**
+     * Sorted spans, no two touching, that hold the key of every position in the area. They are part of the protocol: a
+     * client asks until its covering is answered, and a server answers only the ranges that its own meets.
+     */
     List<Span> covering();
 
     /** True if the span can hold a position in the area; false if it clearly cannot. Tighter than the covering. */

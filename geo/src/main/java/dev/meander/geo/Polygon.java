@@ -3,6 +3,7 @@ package dev.meander.geo;
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
+import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2ContainsPointQuery;
 import com.google.common.geometry.S2Iterator;
 import com.google.common.geometry.S2LatLng;
@@ -16,7 +17,9 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,6 @@ public final class Polygon implements Area {
 
     /** A cell's bounding cap is loose, so cells are split this many times before they count as met. */
     private static final int REFINEMENTS = 4;
-
-    /** 6 km. A polygon within this is covered as its circle is, which is looser but a hundred times quicker. */
-    private static final double GRID_RADIANS = 1e-3;
 
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
@@ -174,10 +174,7 @@ public final class Polygon implements Area {
     public List<Span> covering() {
         List<Span> spans = covering;
         if (spans == null) {
-            Region region = new Region();
-            S2Cap cap = region.getCapBound();
-            double radians = cap.angle().radians();
-            spans = radians <= GRID_RADIANS ? Coverings.grid(cap.axis(), radians) : Coverings.of(region);
+            spans = Coverings.of(new Region());
             covering = spans;
         }
         return spans;
@@ -285,6 +282,9 @@ public final class Polygon implements Area {
 
     /** What S2's coverer needs. */
     private final class Region implements S2Region {
+        /** It asks twice about each cell. */
+        private final Map<S2CellId, Relation> relations = new HashMap<>();
+
         @Override
         public S2Cap getCapBound() {
             S2Cap cap = bound.getCapBound();
@@ -298,7 +298,7 @@ public final class Polygon implements Area {
 
         @Override
         public boolean contains(S2Cell cell) {
-            return relate(cell) == Relation.INSIDE;
+            return relationOf(cell) == Relation.INSIDE;
         }
 
         @Override
@@ -308,7 +308,11 @@ public final class Polygon implements Area {
 
         @Override
         public boolean mayIntersect(S2Cell cell) {
-            return relate(cell) != Relation.OUTSIDE;
+            return relationOf(cell) != Relation.OUTSIDE;
+        }
+
+        private Relation relationOf(S2Cell cell) {
+            return relations.computeIfAbsent(cell.id(), id -> relate(cell));
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -30,6 +31,20 @@ class GeometryCasesTest {
         return Resources.readLines(Resources.getResource("geometry.jsonl"), UTF_8).stream()
                 .map(JsonMapper.shared()::readTree)
                 .map(example -> dynamicTest(example.get("name").asString(), () -> check(example)));
+    }
+
+    /** The number is from 0.4.0. See {@link Area#covering}. */
+    @Test
+    void coveringsAreThoseOfTheLastRelease() {
+        StringBuilder all = new StringBuilder();
+        for (int i = 1; i <= 60; i++) {
+            double size = 1e-4 * i * i * i;
+            List<Position> ring = List.of(new Position(i, i), new Position(i + size, i), new Position(i, i + size));
+            all.append(new Circle(i, i, size * 1e5).covering())
+                    .append(new Box(i, i, i + size, i + size).covering())
+                    .append(new Polygon(List.of(List.of(ring))).covering());
+        }
+        assertThat(all.toString().hashCode()).isEqualTo(1106381602);
     }
 
     private static void check(JsonNode example) {
