@@ -21,7 +21,7 @@ public final class Answer {
 
     Answer(Found found) {
         this.found = found;
-        this.size = found.rows().size() + Chunk.count(found.chunks());
+        this.size = found.size();
     }
 
     public int size() {
@@ -50,7 +50,7 @@ public final class Answer {
             return Optional.empty();
         }
         return Optional.of(PageCursor.text(
-                found.search(), Collections.max(found.rows(), Row.CUTTING).bookmark()));
+                found.search(), Collections.max(order(), Row.CUTTING).bookmark()));
     }
 
     /** How many servers the search has contacted, hedges, retries and witnesses included. */
@@ -84,12 +84,7 @@ public final class Answer {
     private List<Row> order() {
         List<Row> sorted = order;
         if (sorted == null) {
-            sorted = new ArrayList<>(size);
-            sorted.addAll(found.rows());
-            for (Chunk chunk : found.chunks()) {
-                Row.addAll(chunk, found.search().centre, sorted);
-            }
-            sorted = Row.listed(sorted);
+            sorted = Row.listed(found.measured());
             order = sorted;
         }
         return sorted;

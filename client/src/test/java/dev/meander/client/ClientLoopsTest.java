@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static dev.meander.wire.Message.BodyCase.QUERY;
+import com.google.protobuf.ByteString;
 import static dev.meander.client.VirtualLoop.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,21 +28,29 @@ class ClientLoopsTest {
 
     @Test
     void aLightLoadStaysOnOneThreadAndABurstSpreads() {
-        burst(50);
+        for (int i = 0; i < 50; i++) {
+            burst(4);
+        }
         assertThat(threads).isOne();
 
-        burst(300);
+        burst(32);
         assertThat(threads).isEqualTo(4);
     }
 
     @Test
-    void aServerWhoseLinkIsBusyGetsMoreLinks() {
-        List.of(1, 2, 3).forEach(id -> cluster.server(id).linkIsBusy = true);
-        burst(50);
-        assertThat(threads).isOne();
+    void smallReadsAvoidAThreadWhileItPagesThroughALargeAnswer() {
+        for (int i = 0; i < 100; i++) {
+            cluster.store.put(FakeStore.name("a", "id" + i), 20, 20, ByteString.copyFrom(new byte[100_000]));
+        }
+        CompletableFuture<Answer> large = client.search(Search.circle(20, 20, 1000));
+        while (cluster.received(QUERY).size() < 2) {
+            cluster.loop.runFor(MS / 10);
+        }
 
-        burst(50);
+        burst(1);
+
         assertThat(threads).isEqualTo(2);
+        assertThat(cluster.loop.await(large).size()).isEqualTo(100);
     }
 
     @Test

@@ -51,6 +51,11 @@ final class FakeCluster implements Network {
     /** What every link says of a reply that is partly in. */
     long quietNanos = Long.MAX_VALUE;
 
+    /** By the causal clock. If set, answers rest on a lease that needs a witness. */
+    long leaseEndNanos;
+    /** The server that answers a search has missed as much time as the client. */
+    boolean searcherHasStoppedClock;
+
     boolean publishing = true;
     int retentionMs = 30_000;
 

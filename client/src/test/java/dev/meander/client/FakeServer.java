@@ -1,5 +1,8 @@
 package dev.meander.client;
 
+import dev.meander.wire.QueryReply;
+import dev.meander.wire.LeaseClaim;
+import dev.meander.wire.Ping;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -39,7 +42,6 @@ final class FakeServer {
     boolean frozen;
     boolean dead;
     boolean overloaded;
-    boolean linkIsBusy;
     boolean leased = true;
 
     private final FakeCluster cluster;
@@ -84,6 +86,13 @@ final class FakeServer {
                 : serve(request);
         long causalNanos = cluster.loop.nanos() + cluster.missedNanos;
         if (reply != null && reply.hasQueryReply()) {
+            if (cluster.leaseEndNanos != 0 && !request.getNewLease()) {
+                causalNanos -= cluster.searcherHasStoppedClock ? cluster.missedNanos : 0;
+                reply.setLease(LeaseClaim.newBuilder()
+                        .setEndNanos(cluster.leaseEndNanos)
+                        .addGroups(cluster.truth.route(Key.FIRST).range().getMembers())
+                        .addAllTokens(List.of(1L, 2L, 3L)));
+            }
             reply.getQueryReplyBuilder()
                     .setReadAtNanos(causalNanos)
                     .setNotesFromNanos(Math.max(
@@ -101,7 +110,7 @@ final class FakeServer {
     private Message.Builder serve(Message request) {
         Message.Builder reply = Message.newBuilder();
         return switch (request.getBodyCase()) {
-            case PING -> reply.setPing(request.getPing());
+            case PING -> reply.setPing(Ping.newBuilder().setWitness(id).setToken(id));
             case MAP ->
                 reply.setVersion(Protocol.SERVERS.versions.newest())
                         .setMapReply(cluster.published.changesSince(request.getMap()));
@@ -145,11 +154,9 @@ final class FakeServer {
                 }
             }
         }
-        return Message.newBuilder()
-                .setQueryReply(cluster.store
-                        .query(request, answered)
-                        .addAllHints(hints)
-                        .setLinkIsBusy(linkIsBusy));
+        QueryReply.Builder reply = cluster.store.query(request, answered).addAllHints(hints);
+        boolean whole = request.getSpansCount() == 0 && answered.covers(Span.GROUND) && !reply.getPageFull();
+        return Message.newBuilder().setQueryReply(reply.setWhole(whole && request.getWindowMicros() == 1));
     }
 
     private Message.Builder scan(ScanRequest request) {

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts one link's input into the frames of {@link FrameWriter}. Holds at most four times the bytes that arrived. */
+/** Cuts one link's input into the frames of {@link FrameWriter}. Unless it trusts the sender, it holds at most four times the bytes that arrived. */
 final class FrameReader {
     private static final int TLS_HANDSHAKE = 0x16;
     private static final byte[] EMPTY = {};
@@ -20,6 +20,7 @@ final class FrameReader {
     private int headerBytes;
     private byte[] payload = EMPTY;
     private int filled;
+    private boolean trusting;
 
     /** Input after which the link cannot go on. */
     static final class BadFrameException extends Exception {
@@ -29,6 +30,11 @@ final class FrameReader {
             super(message, null, false, false);
             this.code = code;
         }
+    }
+
+    /** From now on a frame gets all its memory at once, which spares copying it as it grows. */
+    void trustLengths() {
+        trusting = true;
     }
 
     /** The next payload, or null once all of {@code in} is consumed without completing one. */
@@ -43,7 +49,7 @@ final class FrameReader {
         }
         int count = Math.min(length - filled, in.readableBytes());
         if (filled + count > payload.length) {
-            payload = Arrays.copyOf(payload, Math.min(length, 4 * (filled + count)));
+            payload = Arrays.copyOf(payload, trusting ? length : Math.min(length, 4 * (filled + count)));
         }
         in.readBytes(payload, filled, count);
         filled += count;

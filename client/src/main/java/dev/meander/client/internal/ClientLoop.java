@@ -1,5 +1,6 @@
 package dev.meander.client.internal;
 
+import dev.meander.protocol.X;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
@@ -23,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** One thread of a client, with connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
     /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
-    private static final double BEHIND_NANOS = 500_000;
+    private static final double BEHIND_NANOS = X.B * 1000.0;
 
-    /** About a millisecond of work for each of three servers. */
-    private static final double MANY_READS = 96;
+    /** Reads that share a thread wait for each other at both ends, for some tens of microseconds each. */
+    private static final double MANY_READS = X.T;
 
-    private static final double MANY_READS_ON_BUSY_LINK = 16;
+    /** So many calls that are made together may share one wake-up of the thread, and its system calls. */
+    private static final int MAX_BATCH = X.S;
 
     /** So that a throw which comes again with each new session does not flood the servers with connections. */
     private static final long RESTART_NANOS = 100_000_000;
@@ -132,8 +134,14 @@ public final class ClientLoop {
      * each connection has one thread too. From any thread.
      */
     double strain() {
-        double many = cluster().peers.hasBusyLink() ? MANY_READS_ON_BUSY_LINK : MANY_READS;
-        return Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + session.reads.running()) / many);
+        double paging = cluster().peers.isPaging(loop.nanos()) ? 1 : 0;
+        return paging + Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + session.reads.running()) / MANY_READS);
+    }
+
+    /** Whether the thread is about to start a few reads, which one more can join at little cost. */
+    boolean isGathering() {
+        long waiting = readIntake.size();
+        return waiting > 0 && waiting < MAX_BATCH && readIntake.waitedNanos() < BEHIND_NANOS;
     }
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.read;
 
+import java.util.ArrayList;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
@@ -14,5 +15,19 @@ import java.util.List;
 public record Found(SearchSpec search, long readMillis, Trace.Snapshot trace, List<Chunk> chunks, List<Row> rows) {
     Found(Scope scope, SearchSpec search, Trace trace, List<Chunk> chunks, List<Row> rows) {
         this(search, scope.cluster.peers.timeMillis(), trace.snapshot(), chunks, rows);
+    }
+
+    public int size() {
+        return rows.size() + Chunk.count(chunks);
+    }
+
+    /** Every item with its distance, in no particular order. */
+    public List<Row> measured() {
+        List<Row> all = new ArrayList<>(size());
+        all.addAll(rows);
+        for (Chunk chunk : chunks) {
+            Row.addAll(chunk, search.centre, all);
+        }
+        return all;
     }
 }

@@ -25,7 +25,9 @@ final class NearestRows implements Results {
     private final Vicinity widest;
     private Vicinity area;
     private Key end = Key.FIRST_HOME;
-    private List<Row> rows;
+    private List<Row> rows = new ArrayList<>();
+    /** An answer that came whole. Whoever reads it measures the distances, off the client's loop. */
+    private List<Chunk> whole = List.of();
     /** Rows added since the last cut. */
     private int uncut;
 
@@ -46,7 +48,6 @@ final class NearestRows implements Results {
         this.widest = search.vicinity();
         this.area = widest;
         this.limit = limit;
-        this.rows = new ArrayList<>(Math.min(limit, 1024));
     }
 
     @Override
@@ -74,6 +75,16 @@ final class NearestRows implements Results {
             shed();
         }
         scope.holdInAll(memory());
+    }
+
+    @Override
+    public void addWhole(List<Chunk> chunks, boolean mayRepeat) {
+        whole = chunks;
+        scope.holdInAll(Chunk.memory(chunks) + (long) Row.BYTES * Chunk.count(chunks));
+    }
+
+    Found found(SearchSpec search, Trace trace) {
+        return new Found(scope, search, trace, whole, rows());
     }
 
     private long memory() {

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.read;
 
+import org.jspecify.annotations.Nullable;
+import dev.meander.geo.Circle;
 import dev.meander.client.internal.routing.Replicas.Routed;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
@@ -23,40 +25,55 @@ final class OpenGround {
     /** {@code unmapped}: some open keys have no route. {@code whole}: the pieces hold all the keys looked at. */
     record Division(List<Piece> pieces, boolean unmapped, boolean whole) {}
 
-    private final SpanSet open;
+    private final Area searched;
+
+    /** Null while all is open. Most searches end without needing their covering. */
+    private @Nullable SpanSet open;
     /** The keys that have been read only up to some name, because more names share them than fit a page. */
     private List<Place> begun = List.of();
 
     OpenGround(Area area) {
-        open = new SpanSet(area.covering());
+        searched = area;
+    }
+
+    private SpanSet open() {
+        if (open == null) {
+            open = new SpanSet(searched.covering());
+        }
+        return open;
+    }
+
+    void closeAll() {
+        open = new SpanSet();
     }
 
     void reopen(Area area) {
-        area.covering().forEach(open::add);
+        area.covering().forEach(open()::add);
     }
 
     boolean isEmpty() {
-        return open.isEmpty();
+        // A circle always covers its centre.
+        return (open != null || !(searched instanceof Circle)) && open().isEmpty();
     }
 
     /** A copy. */
     List<Span> spans() {
-        return open.spans();
+        return open().spans();
     }
 
     boolean overlaps(Span span) {
-        return open.overlaps(span);
+        return open().overlaps(span);
     }
 
     void close(Span span) {
-        open.remove(span);
+        open().remove(span);
     }
 
     /** Whether a reply that reads a key up to this name has rows that are still wanted. */
     boolean gainsFrom(Place readUpTo) {
         Span key = Wire.keySpan(readUpTo);
         ItemName last = ItemName.of(readUpTo.getName());
-        return open.overlaps(key)
+        return open().overlaps(key)
                 && begun.stream()
                         .noneMatch(place -> Wire.keySpan(place).equals(key)
                                 && ItemName.of(place.getName()).compareTo(last) >= 0);
@@ -76,7 +93,7 @@ final class OpenGround {
         return begun.isEmpty()
                 ? begun
                 : begun.stream()
-                        .filter(place -> open.overlaps(Wire.keySpan(place)))
+                        .filter(place -> open().overlaps(Wire.keySpan(place)))
                         .toList();
     }
 
@@ -84,19 +101,19 @@ final class OpenGround {
     void narrow(Area area, Key end) {
         Key from = Key.FIRST;
         for (Span span : area.covering()) {
-            open.remove(new Span(from, span.start()));
+            open().remove(new Span(from, span.start()));
             from = span.end();
         }
-        open.remove(new Span(Key.min(from, end), Key.END));
+        open().remove(new Span(Key.min(from, end), Key.END));
     }
 
     /** Closes open spans, from the first on, until one meets the area. True if none does. */
     boolean closeMisses(Area area) {
-        for (Span span : open.spans()) {
+        for (Span span : open().spans()) {
             if (area.meets(span)) {
                 return false;
             }
-            open.remove(span);
+            open().remove(span);
         }
         return true;
     }
@@ -113,7 +130,7 @@ final class OpenGround {
                 Span part = new Span(from, to);
                 from = to;
                 if (!matters.test(part)) {
-                    open.remove(part);
+                    open().remove(part);
                 } else if (route == null) {
                     unmapped = true;
                 } else if (piece != null && piece.route.position() == route.position()) {

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.read;
 
+import dev.meander.protocol.X;
 import com.google.common.math.IntMath;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
@@ -207,6 +208,10 @@ class Query extends GroundRead<Piece> {
     void received(Ask ask, Message message) {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
+        if (X.WHOLE == 1 && reply.getWhole() && window.isUnused()) {
+            takeWhole(ask, reply);
+            return;
+        }
         metColdGround |= reply.getCold();
         List<Span> answered = new ArrayList<>(reply.getAnsweredCount());
         boolean useful = reply.hasReadUpTo() && ground.gainsFrom(reply.getReadUpTo());
@@ -234,6 +239,34 @@ class Query extends GroundRead<Piece> {
         }
     }
 
+    /** The usual case: the server met no ground that it could not read, so there is nothing to tile or to merge. */
+    private void takeWhole(Ask ask, QueryReply reply) {
+        Span routed = ask.work.get(0).route().span();
+        for (int i = 0; i < reply.getAnsweredCount(); i++) {
+            Span span = Wire.span(reply.getAnswered(i));
+            cluster.outages.served(span);
+            if (!span.equals(routed)) {
+                cluster.map.routes(span).forEach(trace::visited);
+            }
+        }
+        ground.closeAll();
+        results.addWhole(chunksOf(reply), reply.getMayRepeat());
+    }
+
+    private List<Chunk> chunksOf(QueryReply reply) {
+        List<Chunk> chunks = new ArrayList<>();
+        for (LayerRows layer : reply.getLayersList()) {
+            Chunk.addAll(layer, chunks);
+        }
+        if (reply.getUnfiltered()) {
+            chunks = matching(chunks);
+        }
+        if (results.keepsRows()) {
+            scope.hold(Chunk.memory(chunks) + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0));
+        }
+        return chunks;
+    }
+
     /** False if the reply had to be thrown away. */
     private boolean take(Ask ask, Message message, List<Span> answered) {
         QueryReply reply = message.getQueryReply();
@@ -245,16 +278,7 @@ class Query extends GroundRead<Piece> {
         if (verdict != NoteWindow.Verdict.MERGE) {
             cancel(other -> true);
         }
-        List<Chunk> chunks = new ArrayList<>();
-        for (LayerRows layer : reply.getLayersList()) {
-            Chunk.addAll(layer, chunks);
-        }
-        if (reply.getUnfiltered()) {
-            chunks = matching(chunks);
-        }
-        if (results.keepsRows()) {
-            scope.hold(Chunk.memory(chunks) + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0));
-        }
+        List<Chunk> chunks = chunksOf(reply);
         answered.forEach(ground::close);
         results.onProgress(this::resume);
         if (!merge(chunks, reply.getMayRepeat(), first, verdict == NoteWindow.Verdict.ONLY_IF_WHOLE)) {

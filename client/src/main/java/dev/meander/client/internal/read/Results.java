@@ -11,6 +11,11 @@ interface Results {
     /** {@code mayRepeat}: a name may be in these rows twice. {@code alone}: no other rows have come or will. */
     void add(List<Chunk> chunks, boolean mayRepeat, boolean alone);
 
+    /** These rows are all of the answer, and no more than its limit. */
+    default void addWhole(List<Chunk> chunks, boolean mayRepeat) {
+        add(chunks, mayRepeat, true);
+    }
+
     boolean has(ItemName name);
 
     /** Where a row could still matter. It never grows. */

@@ -21,7 +21,7 @@ public final class Searches {
     public static void whole(Scope scope, SearchSpec search, Consumer<Found> onFound) {
         Trace trace = new Trace();
         if (search.limit > 0) {
-            nearest(scope, trace, search, rows -> onFound.accept(new Found(scope, search, trace, List.of(), rows)));
+            nearest(scope, trace, search, onFound);
             return;
         }
         List<Chunk> all = new ArrayList<>(2);
@@ -43,7 +43,7 @@ public final class Searches {
     public static void count(Scope scope, SearchSpec search, LongConsumer onCount) {
         SearchSpec bare = search.bare();
         if (search.limit > 0) {
-            whole(scope, bare, found -> onCount.accept(found.rows().size()));
+            whole(scope, bare, found -> onCount.accept(found.size()));
             return;
         }
         long[] count = {0};
@@ -86,45 +86,45 @@ public final class Searches {
         query.resume();
     }
 
-    private static void nearest(Scope scope, Trace trace, SearchSpec search, Consumer<List<Row>> onRows) {
-        Runnable wide = () -> guessThenRead(scope, trace, search, onRows);
+    private static void nearest(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
+        Runnable wide = () -> guessThenRead(scope, trace, search, onFound);
         if (search.limit > MAX_SERVER_LIMIT) {
             wide.run();
         } else {
             NearestRows rows = new NearestRows(scope, search, search.limit);
-            DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onRows);
-            new NearestQuery(scope, trace, search, rows, () -> onRows.accept(rows.rows()), wide, sparse).resume();
+            DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onFound);
+            new NearestQuery(scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse).resume();
         }
     }
 
     /** For a nearest N that does not fit one reply: a smaller search without values shows how dense the ground is. */
-    private static void guessThenRead(Scope scope, Trace trace, SearchSpec search, Consumer<List<Row>> onRows) {
+    private static void guessThenRead(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
         int probed = Math.min(search.limit, MAX_SERVER_LIMIT);
-        nearest(scope, trace, search.bare().nearest(probed), rows -> {
+        nearest(scope, trace, search.bare().nearest(probed), found -> {
             double farthest =
-                    rows.stream().mapToDouble(row -> row.distanceMeters).max().orElse(0);
-            double guess = rows.size() < probed
+                    found.measured().stream().mapToDouble(row -> row.distanceMeters).max().orElse(0);
+            double guess = found.size() < probed
                     ? search.centre.radiusMeters()
                     : farthest * 1.05 * Math.sqrt((double) search.limit / probed);
-            readWithin(scope, trace, search, guess, onRows);
+            readWithin(scope, trace, search, guess, onFound);
         });
     }
 
     /** Pages through all within the radius and keeps the nearest N; widens it if it held fewer. */
     private static void readWithin(
-            Scope scope, Trace trace, SearchSpec search, double radiusMeters, Consumer<List<Row>> onRows) {
+            Scope scope, Trace trace, SearchSpec search, double radiusMeters, Consumer<Found> onFound) {
         double widest = search.centre.radiusMeters();
         double radius = radiusMeters >= Math.min(widest, Geo.MAX_DISTANCE_METERS) ? widest : radiusMeters;
         SearchSpec within = search.everythingWithin(radius);
         NearestRows rows = new NearestRows(scope, within, search.limit);
         new Query(scope, trace, within, rows, () -> {
                     if (rows.rows().size() == search.limit || radius == widest) {
-                        onRows.accept(rows.rows());
+                        onFound.accept(rows.found(search, trace));
                     } else {
                         // Each round reads the last one's ground again, so where little is found they had better be
                         // few.
                         double growth = rows.rows().size() < search.limit / 4.0 ? 4 : 2;
-                        readWithin(scope, trace, search, Math.max(1, growth * radius), onRows);
+                        readWithin(scope, trace, search, Math.max(1, growth * radius), onFound);
                     }
                 })
                 .resume();

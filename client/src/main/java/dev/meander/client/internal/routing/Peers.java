@@ -1,5 +1,6 @@
 package dev.meander.client.internal.routing;
 
+import dev.meander.protocol.X;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
@@ -26,8 +27,10 @@ public final class Peers {
     /** An answer up to this size takes about as long as any other. */
     private static final int SMALL_REPLY_BYTES = 64 << 10;
 
-    private static final long BUSY_NANOS = 10_000_000;
-    private static final long MIN_SLOW_NANOS = 2_000_000;
+    /** About the time that a page of a large answer takes to come. */
+    private static final long PAGE_NANOS = X.L * 1000L;
+
+    private static final long MIN_SLOW_NANOS = X.SLOW * 1000L;
 
     public final Stamps stamps;
     public final TransitLimits transit;
@@ -52,8 +55,7 @@ public final class Peers {
     private @Nullable Peer lastHeard;
 
     private final ReadWindow window = new ReadWindow();
-    private volatile boolean busyLink;
-    private long busyUntilNanos;
+    private volatile long pagingUntilNanos;
 
     Peers(Loop loop, Calls calls, Calls reads, ClusterMap map, HedgeDelay hedgeDelay, Stamps stamps) {
         this.map = map;
@@ -83,8 +85,10 @@ public final class Peers {
             // Without these, a server of 0.4.0 would renew its lease for every read.
             request.setNanos(sent).setMachine(loop.machine());
         }
-        if (timed && !request.hasPing() && peer.gathered++ == 0) {
-            loop.execute(() -> peer.gathered = 0);
+        if (!timed) {
+            pagingUntilNanos = sent + PAGE_NANOS;
+        } else if (!request.hasPing()) {
+            gather(peer);
         }
         reads.setCluster(calls.cluster());
         send(peer, reads, request, timeoutNanos, reply -> {
@@ -94,12 +98,6 @@ public final class Peers {
             heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
-            }
-            if (reply.getQueryReply().getLinkIsBusy()) {
-                busyUntilNanos = now + BUSY_NANOS;
-            }
-            if (busyLink != now < busyUntilNanos) {
-                busyLink = now < busyUntilNanos;
             }
             if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);
@@ -112,9 +110,16 @@ public final class Peers {
         return window.hasRoom(loop.nanos());
     }
 
-    /** Whether a server has just said that another link would get a thread of its own. From any thread. */
-    public boolean hasBusyLink() {
-        return busyLink;
+    /** Whether a page of a large answer is on its way, for which small reads would wait at both ends. From any thread. */
+    public boolean isPaging(long now) {
+        return now < pagingUntilNanos;
+    }
+
+    /** Counts a request that leaves for the server in this pass of the loop. */
+    void gather(Peer peer) {
+        if (peer.gathered++ == 0) {
+            loop.execute(() -> peer.gathered = 0);
+        }
     }
 
     /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */

@@ -1,0 +1,67 @@
+package dev.meander.client;
+
+import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.PING;
+import static dev.meander.wire.Message.BodyCase.QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.wire.Message;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WitnessTest {
+    private static final Search HERE = Search.circle(10, 10, 1000);
+
+    private final FakeCluster cluster = new FakeCluster(3, 1);
+    private final AsyncClient client = cluster.client();
+
+    @BeforeEach
+    void openEveryLink() {
+        cluster.leaseEndNanos = cluster.loop.nanos() + 2000 * MS;
+        for (int i = 0; i < 200; i++) {
+            cluster.loop.await(client.search(HERE));
+        }
+        assertThat(cluster.received(QUERY)).noneMatch(Message::getNewLease);
+    }
+
+    @Test
+    void whatAWitnessSaidBeforeTheReadDoesNotConfirmIt() {
+        cluster.missedNanos = 60_000 * MS;
+        cluster.searcherHasStoppedClock = true;
+
+        assertThat(cluster.loop.await(client.search(HERE)).explain().requests()).isEqualTo(2);
+        assertThat(cluster.received(QUERY)).filteredOn(Message::getNewLease).hasSize(1);
+    }
+
+    @Test
+    void aSilentWitnessIsReplacedSoonerThanASilentSearcher() {
+        boolean[] dropped = {false};
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).once(PING, (request, serve) -> {
+                Message.Builder reply = dropped[0] ? serve.get() : null;
+                dropped[0] = true;
+                return reply;
+            });
+        }
+        long began = cluster.loop.nanos();
+
+        Answer answer = cluster.loop.await(client.search(HERE));
+
+        assertThat(answer.witnesses()).isEqualTo(2);
+        assertThat(answer.explain().requests()).isOne();
+        assertThat(cluster.loop.nanos() - began).isLessThan(3 * MS / 2);
+    }
+
+    @Test
+    void twoServersThatShareABurstWitnessEachOther() {
+        List<CompletableFuture<Answer>> calls = Stream.generate(() -> client.search(HERE)).limit(40).toList();
+
+        List<Explain> runs = calls.stream().map(call -> cluster.loop.await(call).explain()).toList();
+
+        assertThat(runs.stream().map(run -> run.servers().get(0)).distinct()).hasSize(2);
+        assertThat(runs.stream().flatMap(run -> run.servers().stream()).distinct()).hasSize(2);
+    }
+}
