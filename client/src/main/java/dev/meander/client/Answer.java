@@ -1,7 +1,6 @@
 package dev.meander.client;
 
 import dev.meander.client.internal.read.Found;
-import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package dev.meander.client;
 
-import static dev.meander.wire.Message.BodyCase.QUERY;
-import com.google.protobuf.ByteString;
 import static dev.meander.client.VirtualLoop.MS;
+import static dev.meander.wire.Message.BodyCase.QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
 import dev.meander.client.internal.call.Usage;
@@ -21,19 +21,32 @@ class ClientLoopsTest {
     private final ClientOptions options = ClientOptions.of("n:1").withThreads(8);
     private final Usage usage = new Usage();
     private int threads;
-    private final AsyncClient client = new AsyncClient(options, new ClientLoops(options.threads(), number -> {
+    private final ClientLoops loops = new ClientLoops(options.threads(), number -> {
         threads++;
         return new ClientLoop(cluster.loop, cluster, () -> false, options, usage);
-    }));
+    });
+    private final AsyncClient client = new AsyncClient(options, loops);
 
     @Test
     void aLightLoadStaysOnOneThreadAndABurstSpreads() {
-        for (int i = 0; i < 50; i++) {
-            burst(4);
+        burst(50);
+        assertThat(threads).isOne();
+
+        burst(300);
+        assertThat(threads).isEqualTo(4);
+    }
+
+    @Test
+    void smallBurstsSpreadOnlyIfTheyAreFrequent() {
+        for (int i = 0; i < 100; i++) {
+            burst(8);
+            cluster.loop.runFor(50 * MS);
         }
         assertThat(threads).isOne();
 
-        burst(32);
+        for (int i = 0; i < 1000; i++) {
+            burst(8);
+        }
         assertThat(threads).isEqualTo(4);
     }
 
@@ -42,15 +55,16 @@ class ClientLoopsTest {
         for (int i = 0; i < 100; i++) {
             cluster.store.put(FakeStore.name("a", "id" + i), 20, 20, ByteString.copyFrom(new byte[100_000]));
         }
+        burst(100);
         CompletableFuture<Answer> large = client.search(Search.circle(20, 20, 1000));
-        while (cluster.received(QUERY).size() < 2) {
+        while (cluster.received(QUERY).size() < 102) {
             cluster.loop.runFor(MS / 10);
         }
 
-        burst(1);
-
-        assertThat(threads).isEqualTo(2);
+        assertThat(loops.forRead()).isNotSameAs(loops.first());
         assertThat(cluster.loop.await(large).size()).isEqualTo(100);
+        cluster.loop.runFor(2 * MS);
+        assertThat(loops.forRead()).isSameAs(loops.first());
     }
 
     @Test

@@ -1,8 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.wire.QueryReply;
-import dev.meander.wire.LeaseClaim;
-import dev.meander.wire.Ping;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -14,9 +11,12 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.LeaseClaim;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
+import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
+import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.ScanRequest;

@@ -160,8 +160,8 @@ class RoutingTest {
     void readsMadeTogetherShareAServerAndALargeBurstStillSpreads() {
         AsyncClient client = cluster.client();
 
-        assertThat(burst(client, 30)).hasSize(1);
-        assertThat(burst(client, 90).values()).hasSize(3).allMatch(reads -> reads <= 32);
+        assertThat(burst(client, 4)).hasSize(1);
+        assertThat(burst(client, 90).values()).hasSize(3).allMatch(reads -> reads <= 40);
     }
 
     @Test

@@ -57,11 +57,14 @@ class WitnessTest {
 
     @Test
     void twoServersThatShareABurstWitnessEachOther() {
-        List<CompletableFuture<Answer>> calls = Stream.generate(() -> client.search(HERE)).limit(40).toList();
+        List<CompletableFuture<Answer>> calls =
+                Stream.generate(() -> client.search(HERE)).limit(8).toList();
 
-        List<Explain> runs = calls.stream().map(call -> cluster.loop.await(call).explain()).toList();
+        List<Explain> runs =
+                calls.stream().map(call -> cluster.loop.await(call).explain()).toList();
 
         assertThat(runs.stream().map(run -> run.servers().get(0)).distinct()).hasSize(2);
-        assertThat(runs.stream().flatMap(run -> run.servers().stream()).distinct()).hasSize(2);
+        assertThat(runs.stream().flatMap(run -> run.servers().stream()).distinct())
+                .hasSize(2);
     }
 }

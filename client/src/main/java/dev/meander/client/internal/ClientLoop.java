@@ -1,6 +1,5 @@
 package dev.meander.client.internal;
 
-import dev.meander.protocol.X;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
@@ -24,13 +23,18 @@ import org.jspecify.annotations.Nullable;
 /** One thread of a client, with connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
     /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
-    private static final double BEHIND_NANOS = X.B * 1000.0;
+    private static final double BEHIND_NANOS = 150_000;
 
     /** Reads that share a thread wait for each other at both ends, for some tens of microseconds each. */
-    private static final double MANY_READS = X.T;
+    private static final double MANY_READS = 2;
 
-    /** So many calls that are made together may share one wake-up of the thread, and its system calls. */
-    private static final int MAX_BATCH = X.S;
+    /** At most so many calls that are made together may share one wake-up of the thread, and its system calls. */
+    private static final int MAX_BATCH = 16;
+
+    /** About a millisecond of work for each of three servers. */
+    private static final int BACKLOG_READS = 96;
+
+    private static final long BACKLOG_NANOS = 500_000;
 
     /** So that a throw which comes again with each new session does not flood the servers with connections. */
     private static final long RESTART_NANOS = 100_000_000;
@@ -78,6 +82,10 @@ public final class ClientLoop {
                 () -> thrown == null && cluster().peers.hasRoomForReads());
         this.writeIntake = new Intake(lasting, options, usage, Intake.Kind.WRITES, () -> thrown == null);
         HeapReserve.fill();
+    }
+
+    long nanos() {
+        return loop.nanos();
     }
 
     public Cluster cluster() {
@@ -130,18 +138,28 @@ public final class ClientLoop {
     }
 
     /**
-     * From 1 up, this thread does not keep up with its reads: they wait long to start, or pile up at the servers, where
-     * each connection has one thread too. From any thread.
+     * From 1 up, a read would wait for others here or at the servers, where each connection has one thread too. From any
+     * thread.
      */
     double strain() {
         double paging = cluster().peers.isPaging(loop.nanos()) ? 1 : 0;
-        return paging + Math.max(readIntake.waitedNanos() / BEHIND_NANOS, (readIntake.size() + session.reads.running()) / MANY_READS);
+        return paging
+                + Math.max(
+                        readIntake.waitedNanos() / BEHIND_NANOS,
+                        (readIntake.size() + session.reads.running()) / MANY_READS);
     }
 
-    /** Whether the thread is about to start a few reads, which one more can join at little cost. */
+    boolean hasBacklog() {
+        return readIntake.waitedNanos() >= BACKLOG_NANOS
+                || readIntake.size() + session.reads.running() >= BACKLOG_READS;
+    }
+
+    /** Whether the thread is about to start a few reads, which one more can join. The more it has in flight, the larger its batches. */
     boolean isGathering() {
         long waiting = readIntake.size();
-        return waiting > 0 && waiting < MAX_BATCH && readIntake.waitedNanos() < BEHIND_NANOS;
+        return waiting > 0
+                && waiting < Math.min(MAX_BATCH, MANY_READS + session.reads.running())
+                && readIntake.waitedNanos() < BEHIND_NANOS;
     }
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */

@@ -1,9 +1,9 @@
 package dev.meander.client.internal.read;
 
-import java.util.ArrayList;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

@@ -79,8 +79,12 @@ final class NearestRows implements Results {
 
     @Override
     public void addWhole(List<Chunk> chunks, boolean mayRepeat) {
-        whole = chunks;
-        scope.holdInAll(Chunk.memory(chunks) + (long) Row.BYTES * Chunk.count(chunks));
+        if (mayRepeat) {
+            add(chunks, true, true);
+        } else {
+            whole = chunks;
+            scope.holdInAll(Chunk.memory(chunks) + (long) Row.BYTES * Chunk.count(chunks));
+        }
     }
 
     Found found(SearchSpec search, Trace trace) {

@@ -1,9 +1,8 @@
 package dev.meander.client.internal.read;
 
-import org.jspecify.annotations.Nullable;
-import dev.meander.geo.Circle;
 import dev.meander.client.internal.routing.Replicas.Routed;
 import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a query has yet to get an answer for. It succeeds only when none is left. */
 final class OpenGround {

@@ -1,6 +1,5 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.protocol.X;
 import com.google.common.math.IntMath;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
@@ -208,7 +207,7 @@ class Query extends GroundRead<Piece> {
     void received(Ask ask, Message message) {
         QueryReply reply = message.getQueryReply();
         ask.peer.reportLoad(reply.getLoad());
-        if (X.WHOLE == 1 && reply.getWhole() && window.isUnused()) {
+        if (reply.getWhole() && window.isUnused()) {
             takeWhole(ask, reply);
             return;
         }

@@ -3,7 +3,6 @@ package dev.meander.client.internal.read;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
-import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Geo;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +92,8 @@ public final class Searches {
         } else {
             NearestRows rows = new NearestRows(scope, search, search.limit);
             DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onFound);
-            new NearestQuery(scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse).resume();
+            new NearestQuery(scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse)
+                    .resume();
         }
     }
 
@@ -101,8 +101,10 @@ public final class Searches {
     private static void guessThenRead(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
         int probed = Math.min(search.limit, MAX_SERVER_LIMIT);
         nearest(scope, trace, search.bare().nearest(probed), found -> {
-            double farthest =
-                    found.measured().stream().mapToDouble(row -> row.distanceMeters).max().orElse(0);
+            double farthest = found.measured().stream()
+                    .mapToDouble(row -> row.distanceMeters)
+                    .max()
+                    .orElse(0);
             double guess = found.size() < probed
                     ? search.centre.radiusMeters()
                     : farthest * 1.05 * Math.sqrt((double) search.limit / probed);

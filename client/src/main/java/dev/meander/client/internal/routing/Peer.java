@@ -42,6 +42,9 @@ public final class Peer {
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;
 
+    /** It is to be pinged in this pass, so a read for it would cost no write either. */
+    boolean witnessing;
+
     private long latencyNanos;
     private long observedNanos = NEVER;
     private int load;
@@ -109,6 +112,11 @@ public final class Peer {
     /** How busy it says that it is, 0 to 100. */
     public void reportLoad(int load) {
         this.load = load;
+    }
+
+    /** How long its last few small reads and pings have taken. */
+    long usualNanos() {
+        return latencyNanos;
     }
 
     /** How long a read sent now should be expected to take. */

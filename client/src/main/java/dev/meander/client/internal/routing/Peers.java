@@ -1,6 +1,5 @@
 package dev.meander.client.internal.routing;
 
-import dev.meander.protocol.X;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
@@ -28,9 +27,9 @@ public final class Peers {
     private static final int SMALL_REPLY_BYTES = 64 << 10;
 
     /** About the time that a page of a large answer takes to come. */
-    private static final long PAGE_NANOS = X.L * 1000L;
+    private static final long PAGE_NANOS = 1_000_000;
 
-    private static final long MIN_SLOW_NANOS = X.SLOW * 1000L;
+    private static final long MIN_SLOW_NANOS = 2_000_000;
 
     public final Stamps stamps;
     public final TransitLimits transit;
@@ -87,8 +86,8 @@ public final class Peers {
         }
         if (!timed) {
             pagingUntilNanos = sent + PAGE_NANOS;
-        } else if (!request.hasPing()) {
-            gather(peer);
+        } else if (!request.hasPing() && peer.gathered++ == 0) {
+            loop.execute(() -> peer.gathered = 0);
         }
         reads.setCluster(calls.cluster());
         send(peer, reads, request, timeoutNanos, reply -> {
@@ -113,13 +112,6 @@ public final class Peers {
     /** Whether a page of a large answer is on its way, for which small reads would wait at both ends. From any thread. */
     public boolean isPaging(long now) {
         return now < pagingUntilNanos;
-    }
-
-    /** Counts a request that leaves for the server in this pass of the loop. */
-    void gather(Peer peer) {
-        if (peer.gathered++ == 0) {
-            loop.execute(() -> peer.gathered = 0);
-        }
     }
 
     /** Tells the server that a read is no longer wanted. It is answered all the same, though perhaps without work. */
