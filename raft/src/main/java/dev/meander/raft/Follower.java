@@ -101,14 +101,13 @@ final class Follower {
     }
 
     void onReceived(RaftMessage word) {
-        long before = log.commit();
         receivedByThird = Math.max(receivedByThird, word.getIndex());
         commitWhatBothSynced();
-        owesCommit |= log.commit() > before;
     }
 
     void commitWhatBothSynced() {
         while (!offers.isEmpty() && (offers.element().index <= log.commit() || mayTake(offers.element()))) {
+            owesCommit |= offers.element().needsThird && offers.element().index > log.commit();
             log.commitTo(offers.remove().index);
         }
     }

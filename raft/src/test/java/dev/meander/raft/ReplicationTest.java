@@ -255,6 +255,17 @@ class ReplicationTest {
         assertThat(group.raft(1).commit()).isEqualTo(index);
     }
 
+    @Test
+    void aClosedGateDoesNotWaitForTheSlowestDiskWhenTheLeadersIsTheSecond() {
+        Group group = gated();
+        group.replica(1).diskStalled = true;
+        group.replica(2).diskStalled = true;
+        long index = group.write(2);
+        group.replica(2).diskStalled = false;
+        group.settle();
+        assertThat(group.raft(1).commit()).isEqualTo(index);
+    }
+
     /** Led by 2, whose gate admits nothing. */
     private static Group gated() {
         Group group = Group.led(3, Group.voters(1, 2, 3));
