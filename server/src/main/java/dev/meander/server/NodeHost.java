@@ -210,6 +210,7 @@ final class NodeHost implements Host {
     @Override
     public void setCores(double cores) {
         replicas.loadEstimator.setCores(cores);
+        replicas.batcher.setCores(cores);
     }
 
     @Override

@@ -112,7 +112,7 @@ public final class StepService {
         Gathering gathering = new Gathering();
         byRange.put(range, gathering);
         long began = services.loop().nanos();
-        replicas.batcher.add(() -> {
+        replicas.batcher.addGathered(() -> {
             passed(ServerStage.GROUND_QUEUE, began);
             byRange.remove(range, gathering);
             take(range, gathering.calls);

@@ -13,7 +13,8 @@
  * <p><b>Batching.</b> There is only one place where a write waits for others to join it ({@code ProposalBatcher}).
  * While writes overlap, leaders propose only at multiples of 2 ms ({@code replication.pace-us}) on the version clock.
  * All servers share that clock, so a range logs one entry in each period. The period doubles, twice at most, while
- * entries take six periods or more. A lone writer never waits. Messages leave when the loop has no more work, and a
- * sync starts when the last one has ended.
+ * entries take six periods or more. A lone writer never waits. Nor does the ground of a server with over two cores,
+ * while entries take under three periods. Messages leave when the loop has no more work, and a sync starts when the last
+ * one has ended.
  */
 package dev.meander.server.range.schedule;
