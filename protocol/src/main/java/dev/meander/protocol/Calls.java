@@ -134,9 +134,9 @@ public final class Calls {
         accepted.put(link, connection);
     }
 
-    /** For a client: takes what servers of its cluster send unasked. */
+    /** For a client: adds a listener to what servers of its cluster send unasked. */
     public void onNews(Consumer<Message> onNews) {
-        this.onNews = onNews;
+        this.onNews = this.onNews.andThen(onNews);
     }
 
     /** Names the cluster in every later message. */

@@ -299,7 +299,7 @@ public final class Node {
             case SCAN -> scans.handle(message.getScan(), reply.arrivedNanos(), reply);
             case HISTORY -> feeds.handle(message.getHistory(), reply);
             case LOCATE -> locator.handle(message.getLocate(), reply);
-            case WRITE -> writes.handle(message.getWrite(), reply);
+            case WRITE -> writes.handle(message.getWrite(), message.getProgressTag(), reply);
             case INSERT -> inserts.handle(message.getInsert(), reply);
             case END_IMPORT -> reply.accept(inserts.endImport());
             case STEP -> steps.handle(message.getStep(), reply);

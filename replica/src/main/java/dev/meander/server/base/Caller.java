@@ -32,6 +32,11 @@ public record Caller(
         return call == otherCall && link == otherLink;
     }
 
+    /** Sends a message ahead of the reply. */
+    public void sendEarly(Message.Builder news) {
+        link.send(news.setCluster(cluster).build());
+    }
+
     @Override
     public void accept(Message.Builder reply) {
         if (OldFields.wouldMisread(link, reply)) {

@@ -1,8 +1,6 @@
 package dev.meander.server.home.write;
 
-import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
-import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Span;
@@ -12,6 +10,7 @@ import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -23,19 +22,13 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.wire.Failure;
-import dev.meander.wire.Message;
-import dev.meander.wire.RangeHint;
 import dev.meander.wire.Write;
-import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
@@ -52,12 +45,14 @@ public final class WriteService {
     private final HomeReads reads;
     private final WriteBudget room;
     private final Uptimes uptimes;
+    private final WriteReplies replies;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
     public WriteService(Services services, Replicas replicas, StepService steps, HomeReads reads) {
         this.reads = reads;
         this.services = services;
         this.replicas = replicas;
+        this.replies = new WriteReplies(services);
         this.uptimes = new Uptimes(services);
         this.room = new WriteBudget(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
@@ -65,12 +60,10 @@ public final class WriteService {
         this.ground = new GroundCaller(services, replicas, steps, room);
     }
 
-    public void handle(WriteRequest request, Consumer<Message.Builder> reply) {
+    public void handle(WriteRequest request, long progressTag, Caller caller) {
         int requestBytes = request.getSerializedSize();
-        Outcomes outcomes = new Outcomes(request.getWritesCount(), answer -> {
-            room.addRequest(-requestBytes);
-            reply.accept(answer);
-        });
+        WriteReplies.Outcomes outcomes =
+                replies.begin(request.getWritesCount(), progressTag, caller, () -> room.addRequest(-requestBytes));
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -197,45 +190,5 @@ public final class WriteService {
                     services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
         }
         return null;
-    }
-
-    /** Gathers the results of one request. */
-    private final class Outcomes {
-        final WriteResult[] results;
-        final Consumer<Message.Builder> reply;
-
-        @Nullable
-        Set<RangeHint> hinted;
-
-        int missing;
-
-        Outcomes(int count, Consumer<Message.Builder> reply) {
-            this.results = new WriteResult[count];
-            this.reply = reply;
-            this.missing = count + 1;
-        }
-
-        void set(int position, WriteResult result) {
-            services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
-            results[position] = result.getFailure().getHintsCount() == 0 ? result : withoutRepeatedHint(result);
-            countDown();
-        }
-
-        /** A hint is larger than most writes, and one copy in a reply is enough. */
-        WriteResult withoutRepeatedHint(WriteResult result) {
-            hinted = hinted == null ? new HashSet<>() : hinted;
-            return hinted.addAll(result.getFailure().getHintsList())
-                    ? result
-                    : result.toBuilder()
-                            .setFailure(result.getFailure().toBuilder().clearHints())
-                            .build();
-        }
-
-        void countDown() {
-            if (--missing == 0) {
-                reply.accept(Message.newBuilder()
-                        .setWriteReply(WriteReply.newBuilder().addAllResults(List.of(results))));
-            }
-        }
     }
 }

@@ -1,0 +1,71 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Outcome;
+import dev.meander.geo.Key;
+import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.load.SimClient.Edit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Two callers' writes leave their client in one request. */
+class SharedRequestScenarioTest {
+    @Test
+    void aSavedWriteIsAnsweredWhileTheOtherWaitsForItsGround() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Name other = IntStream.range(1, 100)
+                .mapToObj(Stage::bike)
+                .filter(name -> stage.cluster.rangeOf(name.stored().homeKey()).getId()
+                        == stage.cluster.rangeOf(bike(0).stored().homeKey()).getId())
+                .findFirst()
+                .orElseThrow();
+        Point quick = stage.town.place();
+        Point slow = stage.town.place();
+        Key slowKey = Stage.key(other, slow);
+        stage.split(Collections.max(List.of(Stage.key(bike(0), quick), slowKey)));
+        stage.rest();
+        stage.put(bike(0), quick);
+        stage.put(other, slow);
+
+        long slowRange = stage.cluster.rangeOf(slowKey).getId();
+        List<Integer> requests = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasWrite()) {
+                requests.add(message.getWrite().getWritesCount());
+            }
+            boolean reports =
+                    message.getPeer().getReportsList().stream().anyMatch(report -> report.getRange() == slowRange);
+            if (!reports) {
+                return message;
+            }
+            var rest = message.getPeer().getReportsList().stream()
+                    .filter(report -> report.getRange() != slowRange)
+                    .toList();
+            return message.toBuilder()
+                    .setPeer(message.getPeer().toBuilder().clearReports().addAllReports(rest))
+                    .build();
+        });
+        List<Outcome> ofQuick = new ArrayList<>();
+        List<Outcome> ofSlow = new ArrayList<>();
+        stage.client.write(List.of(Edit.put(bike(0), quick)), ofQuick::addAll);
+        stage.client.write(List.of(Edit.put(other, slow)), ofSlow::addAll);
+        stage.world.runFor(20 * MILLIS);
+
+        assertThat(requests).containsExactly(2);
+        assertThat(ofQuick).singleElement().matches(Outcome::saved);
+        assertThat(ofSlow).isEmpty();
+
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.await("the other write", 5, () -> !ofSlow.isEmpty());
+        assertThat(ofSlow).singleElement().matches(Outcome::saved);
+        stage.finish();
+    }
+}
