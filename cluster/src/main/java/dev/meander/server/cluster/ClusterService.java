@@ -117,7 +117,9 @@ public final class ClusterService {
             return;
         }
         forwarded++;
-        Consumer<Message> onAnswer = request.hasStatus() ? orFromMapAlone(request.getStatus(), reply) : reply;
+        Consumer<Message> onAnswer = request.hasStatus() && !request.getStatus().getOnlyServing()
+                ? orFromMapAlone(request.getStatus(), reply)
+                : reply;
         route.call(request, answer -> {
             forwarded--;
             onAnswer.accept(answer);

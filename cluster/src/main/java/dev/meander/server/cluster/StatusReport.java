@@ -141,6 +141,12 @@ final class StatusReport {
     }
 
     static ClusterStatus trim(ClusterStatus status, StatusRequest request) {
+        if (request.getOnlyServing()) {
+            return ClusterStatus.newBuilder()
+                    .setCurrent(status.getCurrent())
+                    .setServing(status.getServing())
+                    .build();
+        }
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
     }
 

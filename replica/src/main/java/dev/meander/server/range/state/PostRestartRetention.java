@@ -1,5 +1,6 @@
 package dev.meander.server.range.state;
 
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Services;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
@@ -61,7 +62,9 @@ public final class PostRestartRetention {
         if (own != null) {
             Message.Builder request = Message.newBuilder()
                     .setControl(ControlRequest.newBuilder()
-                            .setStatus(StatusRequest.newBuilder().setWithoutRanges(true)));
+                            .setStatus(StatusRequest.newBuilder()
+                                    .setWithoutRanges(true)
+                                    .setOnlyServing(services.version().current() >= Protocol.SINCE_0_5)));
             services.calls().call(own, request, ASK_NANOS, reply -> {
                 ClusterStatus status = reply.getControlReply().getStatus();
                 allServed |= status.getCurrent() && status.getServing();
