@@ -28,6 +28,10 @@ final class FailureDetector {
 
     private long pingedNanos = NEVER;
     private boolean pinging;
+    /** The delay that was expected at the last ping. */
+    private long lastExpectedNanos;
+    /** Grows while pings find the server no quicker. Those of all clients together could keep its network full. */
+    private long backoffNanos;
 
     FailureDetector(boolean down) {
         failed = down;
@@ -86,11 +90,17 @@ final class FailureDetector {
 
     /** If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. */
     boolean startsPing(long expectedNanos, long now) {
-        long gap =
-                failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
+        long gap = failed
+                ? STALLED_NANOS / 2
+                : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos + backoffNanos));
         if (pinging || now - pingedNanos < gap) {
             return false;
         }
+        long since = now - pingedNanos;
+        boolean again = since < 2 * STALLED_NANOS;
+        backoffNanos =
+                !again ? 0 : expectedNanos > lastExpectedNanos ? Math.min(STALLED_NANOS, 3 * since) : backoffNanos / 2;
+        lastExpectedNanos = expectedNanos;
         pinging = true;
         pingedNanos = now;
         return true;
