@@ -14,13 +14,13 @@ import java.util.List;
  */
 final class Crowds {
     /** A server is short if it has no room for its crowds to grow by this share. */
-    private static final double GROWTH = 0.25;
+    private static final double GROWTH = 0.4;
     /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
     private static final double LEAST_GAP = 0.15;
     /** A taker ends up with at most this share of the crowds that the giver had, so that noise cannot undo the step. */
     private static final double MOST_TAKEN = 0.8;
     /** For a move to show in a server's measurement. */
-    private static final long MEASURE_MILLIS = 2000;
+    private static final long MEASURE_MILLIS = 3000;
 
     private final Sites sites;
     private final Territories ground;
@@ -30,6 +30,8 @@ final class Crowds {
     private final boolean[] unsettled;
     /** By server: the share of it that its crowds are estimated to take. */
     private final double[] loads;
+    /** By server: the same for the part of their searches that every further server would repeat. */
+    private final double[] repeated;
     /** By server: how busy it is, or will be after this round's moves. */
     private final double[] busy;
 
@@ -40,6 +42,7 @@ final class Crowds {
         this.orders = orders;
         unsettled = new boolean[sites.all.size()];
         loads = new double[sites.all.size()];
+        repeated = new double[sites.all.size()];
         busy = new double[sites.all.size()];
         ground.pieces.forEach(this::note);
         sites.all.forEach(site -> busy[site.index] = Math.max(busy[site.index], site.busy));
@@ -49,12 +52,17 @@ final class Crowds {
         for (Site site : piece.goal) {
             double load = policy.load(piece.traffic, site.cores);
             busy[site.index] += load;
-            loads[site.index] += piece.isCrowded() ? load : 0;
+            if (piece.isCrowded()) {
+                loads[site.index] += load;
+                repeated[site.index] +=
+                        policy.load(new Traffic(0, piece.state.load().getRepeatedMicros()), site.cores);
+            }
         }
         boolean moving = piece.busy || !piece.arrived() || piece.state.movedMillis() < MEASURE_MILLIS;
-        if ((piece.isCrowded() && moving) || piece.isBeingMeasured()) {
-            piece.now.forEach(site -> unsettled[site.index] = true);
+        if (piece.isBeingMeasured() || (moving && (piece.isCrowded() || piece.isNew()))) {
             piece.goal.forEach(site -> unsettled[site.index] = true);
+            // The servers that it has left are those of the other half, which is beside it.
+            ground.around(piece).forEach(near -> near.now.forEach(site -> unsettled[site.index] = true));
         }
     }
 
@@ -66,9 +74,13 @@ final class Crowds {
         }
     }
 
+    /** Also false if spreading would multiply more of its crowds' work than it would divide. */
     private boolean isShort(Site site) {
         double load = loads[site.index];
-        return load > 0 && !site.silent() && !unsettled[site.index] && busy[site.index] + GROWTH * load > 1;
+        return load > repeated[site.index]
+                && !site.silent()
+                && !unsettled[site.index]
+                && busy[site.index] + GROWTH * load > 1;
     }
 
     private void halve(Site site) {

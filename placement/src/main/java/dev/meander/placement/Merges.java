@@ -60,14 +60,7 @@ final class Merges {
 
     /** A crowd that is coming back will want its old pieces, where they are. */
     private boolean isBesideRisingLoad(Piece piece) {
-        int from = Math.max(0, piece.index - 1);
-        int to = Math.min(ground.pieces.size(), piece.index + 2);
-        for (int i = from; i < to; i++) {
-            if (ground.pieces.get(i).isRising()) {
-                return true;
-            }
-        }
-        return false;
+        return ground.around(piece).stream().anyMatch(Piece::isRising);
     }
 
     void finish() {

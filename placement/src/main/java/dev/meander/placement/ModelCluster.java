@@ -43,6 +43,7 @@ public final class ModelCluster {
         private boolean divisible = true;
         private long cutRound;
         private long warmRound;
+        private long movedRound;
         private @Nullable RangeDescriptor descriptor;
         private @Nullable RangeLoad load;
 
@@ -202,14 +203,14 @@ public final class ModelCluster {
                     descriptor(range),
                     majority ? range.leader : 0,
                     load(range),
-                    Traffic.of(load(range)),
-                    Traffic.of(load(range)),
+                    Traffic.divisible(load(range)),
+                    Traffic.divisible(load(range)),
                     0,
                     null,
                     range.divisible,
                     (rounds - range.cutRound) * ROUND_MILLIS,
                     (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS,
-                    Long.MAX_VALUE));
+                    (rounds - range.movedRound) * ROUND_MILLIS));
         }
         return new ClusterState(List.copyOf(servers.values()), states, true, true, forecast);
     }
@@ -323,6 +324,7 @@ public final class ModelCluster {
             range.nodes.add(move.getAdd());
             itemsCopied += Span.GROUND.overlaps(range.span) ? load(range).getItems() : 0;
         }
+        range.movedRound = rounds;
         range.descriptor = null;
     }
 

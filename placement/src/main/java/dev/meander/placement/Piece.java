@@ -40,6 +40,7 @@ final class Piece {
     double calmWork;
 
     double surgeWork;
+    private boolean crowded;
     /** Microseconds of search a second that count for keeping it with its neighbours. */
     double searches;
 
@@ -65,7 +66,8 @@ final class Piece {
                 kind, (double) state.load().getItems(), (double) state.load().getBytes());
         warm = state.coldMillis() < policy.mergeMillis();
         inLull = warm && state.coldMillis() < state.ageMillis() && policy.heat(state.load()) <= Policy.WARM;
-        loaded = warm || policy.load(state.lasting(), 1) > Policy.LEAST_CROWD_LOAD;
+        double load = Math.max(policy.load(state.lasting(), 1), policy.load(Traffic.of(state.load()), 1));
+        loaded = warm || load > Policy.LEAST_CROWD_LOAD;
         pinned = state.recentMoves() > RESTLESS_MOVES;
         Members members = range.getMembers();
         for (int i = 0; i < members.getVotersCount(); i++) {
@@ -89,13 +91,14 @@ final class Piece {
         surgeWork = loaded ? Math.max(0, state.lasting().work() - explained) : 0;
         Traffic calm = state.usual().worth(calmWork);
         searches = calm.readMicros();
-        boolean dense = Math.max(state.usual().work(), Traffic.of(state.load()).work()) > explained;
-        pinned |= isCrowded() || (warm && dense) || inLull || isBeingMeasured();
-        traffic = isCrowded() ? state.lasting() : calm;
+        double lately = Math.max(state.usual().work(), Traffic.of(state.load()).work());
+        crowded = surgeWork > 0 || (loaded && lately > explained);
+        pinned |= crowded || inLull || isBeingMeasured();
+        traffic = surgeWork > 0 ? state.lasting() : calm;
     }
 
     boolean isCrowded() {
-        return surgeWork > 0;
+        return crowded;
     }
 
     /** The rates of the pieces of a split take a moment to come apart. */

@@ -146,8 +146,8 @@ public final class Planner {
     private void weighTraffic() {
         homes.pieces.forEach(piece -> homes.weigh(piece, Double.POSITIVE_INFINITY));
         for (Piece piece : ground.pieces) {
-            double explained = Math.max(SURGE_WORK, SURGE_DENSITY * piece.size / ground.unit());
-            ground.weigh(piece, explained * sites.workUnit());
+            double bySize = SURGE_DENSITY * piece.size / ground.unit() * sites.meanWork();
+            ground.weigh(piece, Math.max(SURGE_WORK * sites.workUnit(), bySize));
             reshaping |= piece.isCrowded() && piece.isNew();
         }
     }

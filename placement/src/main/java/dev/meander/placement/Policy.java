@@ -30,7 +30,7 @@ public record Policy(
     public static final double WARM = 0.3;
 
     /** The least share of a core that a crowd takes, unless its range is warm. */
-    static final double LEAST_CROWD_LOAD = 0.01;
+    static final double LEAST_CROWD_LOAD = 0.005;
 
     /** A core is taken to be full with this many times {@link #busyMicros}. */
     private static final double FULL_PER_BUSY = 10;

@@ -106,7 +106,11 @@ final class Sites {
 
     /** The work of a mean server, or of a busy one if that is more. */
     double workUnit() {
-        return Math.max(policy.busyMicros(meanCapacity, recent), recent.totalWork() / Math.max(1, staying.size()));
+        return Math.max(policy.busyMicros(meanCapacity, recent), meanWork());
+    }
+
+    double meanWork() {
+        return recent.totalWork() / Math.max(1, staying.size());
     }
 
     /** Changes when a server comes, goes or comes back from the dead. */

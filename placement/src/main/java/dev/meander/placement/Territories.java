@@ -88,6 +88,11 @@ final class Territories {
         return kept;
     }
 
+    /** The piece and its neighbours along the curve. */
+    List<Piece> around(Piece piece) {
+        return pieces.subList(Math.max(0, piece.index - 1), Math.min(pieces.size(), piece.index + 2));
+    }
+
     /** The index of a server in the goal of the piece with this index, or -1. */
     int holder(int piece, int copy) {
         return holders[piece * Policy.COPIES + copy];

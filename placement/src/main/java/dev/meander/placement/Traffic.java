@@ -13,6 +13,11 @@ public record Traffic(double writes, double readMicros) {
         return new Traffic(load.getWrites(), load.getReadMicros());
     }
 
+    /** Without the part that spreading the range would multiply. */
+    public static Traffic divisible(RangeLoad load) {
+        return new Traffic(load.getWrites(), load.getReadMicros() - load.getRepeatedMicros());
+    }
+
     /** Microseconds a second that each replica spends, given that clients spread their searches. */
     public double replicaWork() {
         return writes * WRITE_MICROS_PER_REPLICA + readMicros / Policy.COPIES;

@@ -519,6 +519,22 @@ class PlannerTest {
     }
 
     @Test
+    void aCrowdWhoseSearchesNeedAllOfItIsNotSpread() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        fill(cluster, 10_000, 7000);
+        long[] seats = Arrays.copyOfRange(CELLS, 7000, 7100);
+        cluster.setTraffic(span -> RangeLoad.newBuilder()
+                .setWrites(100f * Forecast.count(seats, span))
+                .setReadMicros(10_000f * Forecast.count(seats, span))
+                .setRepeatedMicros(9000f * Forecast.count(seats, span))
+                .build());
+        measure(cluster, hosts(cluster), () -> 1);
+        rest(cluster);
+
+        assertThat(hosts(cluster)).hasSize(3);
+    }
+
+    @Test
     void threeCrowdsShareNoServer() {
         ModelCluster cluster = grown("abc".repeat(8));
         fill(cluster, 50_000, 7000, 22_000, 52_000);
@@ -535,10 +551,13 @@ class PlannerTest {
 
         measure(cluster, holders(cluster), () -> 0.5);
         measure(cluster, hosts(cluster), () -> 1);
-        for (int round = 0; hosts(cluster).size() == 3; round++) {
-            assertThat(round).isLessThan(5);
+        for (int round = 0; hosts(cluster).size() < 6; round++) {
+            assertThat(round).isLessThan(8);
             cluster.round();
         }
+        // Their measurements take a moment to show it.
+        cluster.round();
+        cluster.round();
         measure(cluster, hosts(cluster), () -> 0.8);
         rest(cluster);
         assertThat(hosts(cluster)).hasSize(6);

@@ -114,7 +114,7 @@ final class RangeTracker {
             Entry entry = entry(load.getRange(), now);
             entry.load = load;
             if (!load.getUnmeasured()) {
-                double divisible = load.getReadMicros() - load.getRepeatedMicros();
+                double divisible = Traffic.divisible(load).readMicros();
                 entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), divisible), now);
             }
             entry.recentMoves *= MOVE_MEMORY_NANOS / (MOVE_MEMORY_NANOS + (double) (now - entry.reportedNanos));

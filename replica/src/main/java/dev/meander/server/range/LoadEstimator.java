@@ -8,7 +8,6 @@ import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.Failover;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.core.Replica;
@@ -18,6 +17,7 @@ import dev.meander.server.range.memory.Residency;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -26,24 +26,30 @@ import java.util.stream.Stream;
 
 /** How near this server is to saturation, which of its ranges hold a crowd, and how far a crowd must give way. */
 public final class LoadEstimator {
-    private static final double LEAST_BUSY = 0.5;
     /** A busy loop works in larger batches, but searches just queue. */
     private static final double FULL_QUERY_THREAD = 0.75;
+
+    /** A server's network is full if its messages queue for this long. No thread of its own need show that. */
+    private static final double FULL_QUEUE_NANOS = 20e6;
+    /** A round trip that stays long for minutes is put down to distance. */
+    private static final double DISTANCE_PER_PERIOD = 0.002;
 
     private static final int LASTING_PERIODS = 4;
     private static final long PERIOD_NANOS = 500_000_000;
     private static final long LATE_NANOS = 3_000_000;
     private static final double LATE_PER_TICK = 0.1;
 
-    /** A round trip to the usual peer that is this long is on its way to costing leases and leaders. */
-    private static final long CHOKED_NANOS = 150_000_000;
+    /** A queue that is this long is on its way to holding up moves, and then to costing leases and leaders. */
+    private static final double CHOKED_NANOS = 60e6;
 
     private static final double LEAST_CROWD_SHARE = 0.05;
     private static final double SHARE_KEPT_PER_TICK = 0.85;
     private static final double SHARE_REGAINED_PER_TICK = 0.03;
 
     /** Refusing a crowd's searches relieves a server only if they are at least this share of its work. */
-    private static final double LEAST_SHED_WORK = 1.0 / 3;
+    private static final double LEAST_SHED_WORK = 0.5;
+
+    private static final double LEAST_SHED_MICROS = 10_000;
 
     /** Under the wait at which homes take a range to be late. */
     private static final long MAX_REST_NANOS = 150_000_000;
@@ -66,10 +72,15 @@ public final class LoadEstimator {
     private double lateShare;
 
     private double busy;
+    /** The round trip to the usual peer, without queues. */
+    private double distanceNanos;
+
     private boolean searchesCrowd;
     private double cores = 1;
-    private double groundWork;
-    private double groundItems;
+    /** Of the ground ranges whose work, for their items, is no more than the server's mean. */
+    private double calmWork;
+
+    private double calmItems;
     private double crowdShare = 1;
 
     LoadEstimator(Services services, ReplicaTable table, Peers peers, Residency residency) {
@@ -114,7 +125,7 @@ public final class LoadEstimator {
         return busy;
     }
 
-    /** The least that the loop, or the query threads if they are busier, have had to do in the last two seconds. */
+    /** The least that the busiest of its loop, its query threads and its network has had to do in the last two seconds. */
     public double lastingBusy() {
         return Collections.min(periods);
     }
@@ -150,8 +161,7 @@ public final class LoadEstimator {
         double work = traffic(replica).totalWork();
         double items = (double) replica.state().items();
         // A few idle items are no measure for the rest.
-        return groundItems > 2 * items
-                && work * (groundItems - items) > SplitPolicy.CROWD_DENSITY * (groundWork - work) * items;
+        return calmItems > items && work * calmItems > SplitPolicy.CROWD_DENSITY * calmWork * items;
     }
 
     /**
@@ -204,36 +214,53 @@ public final class LoadEstimator {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
-        crowdShare = searchesCrowd && busy > LEAST_BUSY && peers.roundTripNanos() > CHOKED_NANOS
+        crowdShare = searchesCrowd && queueNanos() > CHOKED_NANOS
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             periodNanos = nowNanos;
             busy = Math.max(meter.getAsDouble(), lateShare);
-            double searching =
-                    queryThreads.stream().mapToDouble(AtomicDouble::get).sum();
-            periods.add(Math.clamp(searching / FULL_QUERY_THREAD / Math.max(1, Machines.spare(cores)), busy, 1));
+            double queued = queueNanos();
+            distanceNanos += queued < 0 ? queued : queued * DISTANCE_PER_PERIOD;
+            periods.add(crowdShare < 1 ? 1 : Math.clamp(Math.max(searching(), queued / FULL_QUEUE_NANOS), busy, 1));
             weigh();
         }
     }
 
+    private double searching() {
+        double threads = queryThreads.stream().mapToDouble(AtomicDouble::get).sum();
+        return threads / FULL_QUERY_THREAD / Math.max(1, Machines.spare(cores));
+    }
+
+    private double queueNanos() {
+        return (double) peers.roundTripNanos() - distanceNanos;
+    }
+
     private void weigh() {
-        double work = 0;
-        groundWork = 0;
-        groundItems = 0;
-        for (Replica replica : table.all()) {
-            Traffic traffic = traffic(replica);
-            work += traffic.totalWork();
-            if (replica.kind() == RangeKind.GROUND) {
-                groundWork += traffic.totalWork();
-                groundItems += (double) replica.state().items();
-            }
-        }
-        double crowdSearches = table.overlapping(Span.GROUND).stream()
+        Collection<Replica> ground = table.overlapping(Span.GROUND);
+        double density = work(ground) / Math.max(1, items(ground));
+        List<Replica> calm = ground.stream()
+                .filter(replica -> traffic(replica).totalWork()
+                        <= density * (double) replica.state().items())
+                .toList();
+        calmWork = work(calm);
+        calmItems = items(calm);
+        double crowdSearches = ground.stream()
                 .filter(this::isCrowded)
                 .mapToDouble(replica -> traffic(replica).readMicros())
                 .sum();
-        searchesCrowd = crowdSearches / crowdShare > LEAST_SHED_WORK * work;
+        searchesCrowd = crowdSearches / crowdShare > Math.max(LEAST_SHED_MICROS, LEAST_SHED_WORK * work(table.all()));
+    }
+
+    private static double work(Collection<Replica> replicas) {
+        return replicas.stream()
+                .mapToDouble(replica -> traffic(replica).totalWork())
+                .sum();
+    }
+
+    private static double items(Collection<Replica> replicas) {
+        return (double)
+                replicas.stream().mapToLong(replica -> replica.state().items()).sum();
     }
 
     /** The writes that a server leads stand for those that it follows too. */
