@@ -56,15 +56,16 @@ class ClientLoopsTest {
             cluster.store.put(FakeStore.name("a", "id" + i), 20, 20, ByteString.copyFrom(new byte[100_000]));
         }
         burst(100);
+        ClientLoop usual = loops.forRead();
         CompletableFuture<Answer> large = client.search(Search.circle(20, 20, 1000));
         while (cluster.received(QUERY).size() < 102) {
             cluster.loop.runFor(MS / 10);
         }
 
-        assertThat(loops.forRead()).isNotSameAs(loops.first());
+        assertThat(loops.forRead()).isNotSameAs(usual);
         assertThat(cluster.loop.await(large).size()).isEqualTo(100);
         cluster.loop.runFor(2 * MS);
-        assertThat(loops.forRead()).isSameAs(loops.first());
+        assertThat(loops.forRead()).isSameAs(usual);
     }
 
     @Test

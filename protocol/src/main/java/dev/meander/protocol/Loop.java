@@ -77,6 +77,12 @@ public interface Loop extends Executor {
 
     void schedule(long delayNanos, Runnable task);
 
+    /** Returns what says that the task is no longer needed, to spare the loop a wake-up. The task may run all the same. */
+    default Runnable scheduleCancellable(long delayNanos, Runnable task) {
+        schedule(delayNanos, task);
+        return () -> {};
+    }
+
     /**
      * Each reading is the share of the time since the last one, 0 to 1, in which the loop had no processor to spare.
      */

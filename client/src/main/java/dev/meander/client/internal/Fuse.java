@@ -67,6 +67,11 @@ final class Fuse implements Loop {
     }
 
     @Override
+    public Runnable scheduleCancellable(long delayNanos, Runnable task) {
+        return loop.scheduleCancellable(delayNanos, () -> run(task));
+    }
+
+    @Override
     public long nanos() {
         return loop.nanos();
     }

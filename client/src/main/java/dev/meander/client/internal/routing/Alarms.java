@@ -6,11 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Timers that are nearly always cancelled, as a hedge's is. They share one of the loop's, and so rarely wake it. */
 public final class Alarms {
+    /** Moving the loop's timer by less would cost a busy loop more than the early ring does. */
+    private static final long WORTH_MOVING_NANOS = 1_000_000;
+
     private final Loop loop;
     private final PriorityQueue<Alarm> queue = new PriorityQueue<>();
     private long armedNanos = Long.MAX_VALUE;
 
-    public static final class Alarm implements Comparable<Alarm> {
+    private Runnable disarm = () -> {};
+    private boolean ringing;
+
+    public final class Alarm implements Comparable<Alarm> {
         private final long atNanos;
         private @Nullable Runnable task;
 
@@ -21,6 +27,9 @@ public final class Alarms {
 
         public void cancel() {
             task = null;
+            if (!ringing) {
+                dropCancelled();
+            }
         }
 
         /** Whether it has yet to ring, and will by this time. */
@@ -48,7 +57,8 @@ public final class Alarms {
     private void arm(long atNanos) {
         if (atNanos < armedNanos) {
             armedNanos = atNanos;
-            loop.schedule(Math.max(1, atNanos - loop.nanos()), () -> ring(atNanos));
+            disarm.run();
+            disarm = loop.scheduleCancellable(Math.max(1, atNanos - loop.nanos()), () -> ring(atNanos));
         }
     }
 
@@ -57,6 +67,8 @@ public final class Alarms {
             return;
         }
         long now = loop.nanos();
+        ringing = true;
+        disarm = () -> {};
         try {
             for (Alarm first; (first = queue.peek()) != null && (first.task == null || first.atNanos <= now); ) {
                 queue.remove();
@@ -67,10 +79,25 @@ public final class Alarms {
                 }
             }
         } finally {
-            armedNanos = Long.MAX_VALUE;
-            if (!queue.isEmpty()) {
-                arm(queue.element().atNanos);
-            }
+            ringing = false;
+            rearm();
+        }
+    }
+
+    private void dropCancelled() {
+        while (!queue.isEmpty() && queue.element().task == null) {
+            queue.remove();
+        }
+        if (queue.isEmpty() || queue.element().atNanos - armedNanos > WORTH_MOVING_NANOS) {
+            rearm();
+        }
+    }
+
+    private void rearm() {
+        disarm.run();
+        armedNanos = Long.MAX_VALUE;
+        if (!queue.isEmpty()) {
+            arm(queue.element().atNanos);
         }
     }
 }
