@@ -5,8 +5,8 @@ import dev.meander.geo.PositionTest;
 
 /** A sieve for a polygon. Only the rows of blocks that an edge passes near are tested one by one. */
 final class PolygonSieve extends Sieve {
-    /** A row's test costs about eight times a circle's. */
-    private static final int WORK = 32;
+    /** A block takes about 4 µs, and 25 if all its rows lie on an edge. */
+    private static final int WORK = 16;
 
     private static final int USUAL_CROWDING = 16;
 
