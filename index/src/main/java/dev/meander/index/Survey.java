@@ -7,9 +7,8 @@ import dev.meander.geo.SpanSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands one search each part of the ground once, however the spans that it wants overlap. A range can gain its lease
- * while the search runs. Once any of its keys has been passed over it is left out: a nearest search may by then have
- * taken rows that are farther than its own.
+ * Hands one search each part of the ground once, however the spans that it wants overlap. A range that gains its
+ * lease after any of its keys has been passed over is left out.
  */
 final class Survey {
     private final Ground ground;
