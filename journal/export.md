@@ -64,3 +64,23 @@ A snapshot was whole in memory at both ends. Sending run files was the other ide
 sender holds a view of its runs and reads eight pieces at a time. The receiver appends to a run that no commit lists, and the checkpoint that installs the replica takes it
 in. Two servers in turn were wiped and refilled with 516 MB through heaps of 128 MB, and the export's checksum was the same before and after. The ranges had split to about 1 MB by then, so that run shows
 the path working, and not its memory with a large range.
+
+## Two billion items, and a layer of 840
+
+Figures are from a busy shared machine, with three servers and 4 million items.
+
+**Passes grew with the data**, so the servers' work grew with its square: ten passes for two billion names and a 4 GB heap. The table above rules out a file of names, since a library must not fill its caller's temporary folder. That does not hold for the command line, which
+now lends the client that folder. The names go to up to 128 files by home key, and step 3 reads one at a time. With memory for a tenth of the names, ten passes took 5.1, 3.4 and 2.9 s, and one pass with files 2.2, 1.8 and 1.8 s, in turns.
+A backup still makes four passes so that it can resume, and one for each share.
+
+The change feed could tell whether a row left before or after its page was read, and so do without names. But it keeps minutes, an export may take hours, and the moved names would need the memory instead.
+
+**A small layer cost as much as all names.** Every home sent all its names, a page at a time, and the client threw away those of other layers. A table did that twice, once for its header.
+
+| `meander export --layer few`, where any command takes 1 s | Seconds |
+|---|---|
+| 0.4.0 | 6.5-11.5 |
+| Homes filter by layer, those without the layer are skipped, and eight pages are under way | 2.6-3.3 |
+| And up to 8 MB are read once, and held for the header | 2.2-2.6 |
+
+What is left is the homes' reading of their own rows, which is at most one home for each exported item. An index by layer would end it, at a price in memory for every item.

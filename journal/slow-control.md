@@ -62,3 +62,27 @@ the loops' samples and their layout stalled, though the control range kept its l
 That cost comes with changes of the map, and little of it is left at rest. On f133400, 400 real servers in one JVM, with no items, used 0.22% of a core each when idle.
 Gossip's ticks were 15% of their 131 samples, and half of that is the review of peers, which grows with the cluster. In `sim/simulate layout 1000 200000000 0`
 learning from gossip was 48% of all samples, and the whole run took 112 s on one thread for all 1,000. So we left it alone.
+
+## The collapse that was left
+
+The test of a slow leader charged 3 ms a message among 255 servers, and changes elsewhere kept tipping it over. At 4 ms it showed why. A report that took 1.5 s went to the followers and back, its sender pinged the leader through
+relays, and after 3 s all greeted the seeds. Each made the queue longer.
+
+| Price of a message | Reports answered in 20 s, before / after | Reports sent elsewhere | Greetings and pings to the leader |
+|---|---|---|---|
+| 3 ms (leader only) | 2,336 / 2,337 | 0 / 0 | 0 / 2 |
+| 4 ms | 543, and it lost the lead / 1,878 | 6,629 / 1 | 2,993 / 7 |
+| 5 ms | 178 / 1,367 | 5,761 / 1 | 3,479 / 51 |
+| 7 ms | 67 / 835 | 4,269 / 14 | 3,800 / 109 |
+| 10 ms | 102, and it lost the lead / 304, after two elections | 2,923 / 558 | 1,952 / 146 |
+
+The cause was that a timeout stood for three things: a dead leader, a broken link and a queue. Only the first two call for action, and each has better evidence.
+
+| Case | Evidence | Action |
+|---|---|---|
+| A dead leader | Gossip names another | The waiting report goes there at once. |
+| A broken link | A random server, when asked, has had an answer to a **later** call | A detour through that server |
+| A queue | Neither | Wait, for up to 40 ms times the servers. |
+
+Servers that have gossip greet only for the sake of empty seeds, so about eight of them do it for each seed. The three changes were measured together, but each has its own column above. Longer constants were
+not tried again: the last two rounds had done that, and each only moved the edge.

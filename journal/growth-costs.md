@@ -1,0 +1,66 @@
+# Costs that grew with the cluster
+
+Before a run of two billion items on 400 machines, the simulator was given that many servers and ranges. [large-map.md](large-map.md) and [slow-control.md](slow-control.md#the-collapse-that-was-left) have two of the findings.
+
+## A probe before a write
+
+A logged write can only roll forward, so a home first needs word that the ground has its majority. Word from the ground's leader held for 2 s. At the peak, a home among 400 servers calls each other server every 2 s, so by calculation 37% of
+writes had to ask first, and 85% among 1,000. In the simulator, with 24 servers at 48 writes a second, 40 probes a second were sent.
+
+| Option | Verdict |
+|---|---|
+| Let the word hold for longer | Writes must be refused from 5 s after a loss, which still leaves 12% at 400 servers and 70% at 1,000. |
+| Put it in the quorum's gossip | That goes from neighbour to neighbour, and is allowed seconds. |
+| Each step's reply names a few other writable servers | 70 bytes a write, and no help at a light load. |
+| **Reports say it, and their replies name the exceptions** | Chosen. It costs 20 bytes a report, and 1 KB with a zone of 400 down. |
+
+Only the last was built. Such word is up to two report intervals old when it is used, which is 4 s at 1,000 servers. A follower took up to 2.4 s to notice a lost majority, and the sum was too much. So a server now withdraws its word as soon as a peer that
+it needs has missed a beat, and the word holds for 4.2 s. Its age is taken on the causal clock, so time in a slow leader's queue counts. Without a control range, homes probe as before. Up to 16 servers they always do, since a probe refuses sooner.
+
+With 400 servers and 800 writes a second there is now under one probe a second, and 82 on average in the 20 s after a zone's loss. An import of 124,000 items sent 70,000 probes before, and none after. The price is that a write to a range that has just lost its majority can
+end in doubt for the first seconds, where a quiet link would have had it refused.
+
+## The test
+
+`ScaleTest` gives each server six ranges, and five moves or five searches a second.
+
+| | 24 servers | 400 |
+|---|---|---|
+| Messages / bytes of a move | 18.8 / 4,488 | 19.4 / 4,505 |
+| Of a search | 4.2 / 529 | 4.3 / 451 |
+| Messages a second of an idle server | 46 | 52 |
+| Links that it uses | 18 | 30 |
+| Servers that a restart disturbs, for two restarts | 8 | 10 |
+
+A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
+
+## 400 servers and 37,000 ranges
+
+`sim/simulate scale 400 31000 10` takes 40 minutes and a heap of 15 GB, of which gossip is half. This is one run on a crowded machine, stopped before its check of the history and its barrier. From "under load" on there were 800 moves and 800 searches a second, and none failed.
+The leader's cores include the planner's thread, which is 63% of the control work.
+
+| Phase | Seconds | Leader's cores | Its longest task, ms | The map's gossip for each running server, kB/s | Messages of pair reports a second, in all |
+|---|---|---|---|---|---|
+| All restart, until serving | 4.4 | 0.62 | 12 | 6,200 | 8,500 |
+| Idle | 10 | 0.37 | 11 | 7 | 0 |
+| After an import | 10 | 1.10 | 13 | 1,200 | 0 |
+| Under load | 10 | 0.82 | 118, once and unexplained | 14 | 0 |
+| One loses power | 4 | 0.68 | 11 | 33 | 111 |
+| It catches up | under 2 | 0.76 | 11 | 104 | 192 |
+| A zone loses power | 20 | 0.62 | 14 | 830 | 7,600 |
+| It catches up | under 2 | 1.04 | 11 | 7,500 | 18,000 |
+| One is lost, until all ranges are whole | 42 | 0.62 | 14 | 14 | 139 |
+
+Thirty of those 42 s are the wait before a repair. A copy costs one read of 400 ms and few bytes. By calculation 3 GB from four senders at 64 MB/s take about as long.
+
+One wrong guess cost a while: a repair seemed to hang for good with 24 moves under way. The preset homes had been given readers, which no real home has.
+
+## What still grows
+
+| Cost | At 400 servers |
+|---|---|
+| Every change of a range reaches every server from three peers. A zone's loss changes every ground range. | 17 MB for each server |
+| While a zone is down, every server renews its pair report with each live recorder once a second. | About 750 messages a second for each of ten servers that also hold data |
+| The quorum's gossip lists all servers. | 27 kB/s for each server |
+| A new gossip peer, and a new client, take the whole map. | 5 MB each time |
+| A server has a link to each that it has written to in the last minute or two. An idle link costs a TCP keep-alive every 15 s, and nothing else. | Up to 400 links |
