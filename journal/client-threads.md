@@ -4,6 +4,8 @@ A client had one thread, good for about 55,000 operations a second, and the manu
 thread that fed it, cost 90 to 106 µs an operation at 30,000 to 40,000 a second. One client that was given the same load cost 40 µs, and refused part of it. So the
 cost was not in the client's logic but in waking up: with seven, nearly every operation had a sleep, a wake-up, a write and a read to itself.
 
+The choice of a thread has since been [changed for latency](read-latency.md).
+
 ## Which thread takes a call
 
 | Option | Verdict |
