@@ -1,10 +1,12 @@
 package dev.meander.server.feed;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.SpanSums;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -58,12 +60,24 @@ final class Extent {
                 addLed(span);
             }
         }
-        reply.addAllHints(hints);
+        if (request.getSumSeed() == 0) {
+            reply.addAllHints(hints);
+        } else {
+            SpanSet missed = new SpanSet(Lists.transform(reply.getMissesList(), miss -> Wire.span(miss.getSpan())));
+            reply.clearMisses()
+                    .setSpanSum(sumOf(Lists.transform(request.getSpansList(), Wire::span)) - sumOf(missed.spans()));
+        }
     }
 
     /** Whether it leaves out a range that is led here, and should be able to answer in a moment. */
     boolean isEarly() {
         return early;
+    }
+
+    private long sumOf(List<Span> spans) {
+        return spans.stream()
+                .mapToLong(span -> SpanSums.of(span, request.getSumSeed()))
+                .sum();
     }
 
     private boolean isFirst() {
@@ -73,10 +87,13 @@ final class Extent {
     private void addLed(Span span) {
         Key next = span.start();
         for (Replica replica : replicas.overlapping(span)) {
+            Leadership leader = replica.leadership().orElse(null);
+            if (leader == null && request.getSumSeed() != 0) {
+                continue;
+            }
             Span part = replica.span().intersect(span);
             missElsewhere(new Span(next, part.start()));
             next = part.end();
-            Leadership leader = replica.leadership().orElse(null);
             long closed = leader == null ? 0 : closedTime(replica, leader);
             if (closed > request.getAfter() && closed >= request.getAtLeast()) {
                 addClosed(replica, part, closed);
@@ -165,7 +182,9 @@ final class Extent {
     private void missElsewhere(Span span) {
         if (!span.isEmpty()) {
             miss(span);
-            hints.addAll(replicas.notHere(span.start()).getHintsList());
+            if (request.getSumSeed() == 0) {
+                hints.addAll(replicas.notHere(span.start()).getHintsList());
+            }
         }
     }
 
@@ -173,6 +192,6 @@ final class Extent {
         return reply.addMissesBuilder()
                 .setIndex(index)
                 .setSpan(Wire.of(span))
-                .setTrimmed(request.getAfter() < replicas.history.coverage().trimmed());
+                .setOutdated(replicas.history.coverage().isOutdated(request.getAfter()));
     }
 }

@@ -78,7 +78,7 @@ final class Waiters {
         }
     }
 
-    /** Ends the waits whose time is up, or whose ground has left this server. */
+    /** Ends the waits whose time is up, or whose ground has left this server. A feed of all ground waits at every server. */
     void tick(long nowNanos) {
         if (byId.isEmpty()) {
             return;
@@ -88,7 +88,9 @@ final class Waiters {
                 .filter(replica -> replica.mayAnswer(nowNanos))
                 .forEach(replica -> here.add(replica.span()));
         for (Waiter waiter : List.copyOf(byId.values())) {
-            if (nowNanos >= waiter.endNanos || !waiter.keys.spans().stream().allMatch(here::covers)) {
+            if (nowNanos >= waiter.endNanos
+                    || !(waiter.keys.covers(Span.GROUND)
+                            || waiter.keys.spans().stream().allMatch(here::covers))) {
                 answer(waiter, 0);
             }
         }

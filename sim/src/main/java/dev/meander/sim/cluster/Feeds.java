@@ -64,19 +64,23 @@ public final class Feeds {
             MeanderException error = follower.catchUp();
             if (error == null) {
                 compareWithExport(follower.given());
-            } else if (!follower.hasExpired() || !mayHaveLostHistory()) {
+            } else if (!follower.hasExpired() || !isExplained(String.valueOf(error.getMessage()))) {
                 throw new Violation("liveness", "a feed cannot go on: " + error.getMessage() + cluster.describe());
             }
         }
     }
 
-    /** A drop that began before an upgrade leaves a break too. */
-    private boolean mayHaveLostHistory() {
-        return cluster.settings.nanos(Setting.HISTORY_RETENTION_MS) < world.now()
-                || (world.counts().containsKey("upgrade.switched")
-                        && cluster.history.names().contains(new Name("fair0", "f0")))
-                || Stream.of("recovery.runs", "disk.restored").anyMatch(world.counts()::containsKey)
+    /** Each cause of an expiry needs an event that explains it. */
+    private boolean isExplained(String expiry) {
+        Set<String> events = world.counts().keySet();
+        if (events.contains("recovery.runs") || cluster.settings.nanos(Setting.HISTORY_RETENTION_MS) < world.now()) {
+            return true;
+        }
+        boolean droppedAmidUpgrade =
+                events.contains("upgrade.switched") && cluster.history.names().contains(new Name("fair0", "f0"));
+        boolean lostADisk = events.contains("disk.restored")
                 || cluster.map().servers().stream().anyMatch(server -> server.getState() != Server.State.ACTIVE);
+        return (expiry.contains("has a gap") && droppedAmidUpgrade) || (expiry.contains("no server has") && lostADisk);
     }
 
     private void compareWithExport(Following feed) {

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param named the nodes that may have it
  * @param lacking those that never will
  * @param asked those that have not given it in this turn
- * @param outdated whether some server has deleted its history of that time. Nobody then waits for one that is down.
+ * @param outdated whether that time is past the retention. Nobody then waits for one that is down.
  */
 record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, ImmutableSet<Long> asked, boolean outdated) {
     static FormerHolders of(HistoryReply.Miss miss) {
         return new FormerHolders(
-                ImmutableSet.copyOf(miss.getHoldersList()), ImmutableSet.of(), ImmutableSet.of(), miss.getTrimmed());
+                ImmutableSet.copyOf(miss.getHoldersList()), ImmutableSet.of(), ImmutableSet.of(), miss.getOutdated());
     }
 
     /** Null when all have been asked, or are down. */
@@ -44,7 +44,7 @@ record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, Immut
                 Sets.union(named, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
                 miss.getLacking() ? Sets.union(lacking, node).immutableCopy() : lacking,
                 Sets.union(asked, node).immutableCopy(),
-                outdated || miss.getTrimmed());
+                outdated || miss.getOutdated());
     }
 
     FormerHolders again() {

@@ -1,7 +1,5 @@
 package dev.meander.client.internal.feed;
 
-import com.google.common.math.IntMath;
-import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Operation;
@@ -13,7 +11,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap.Route;
-import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HistoryReply;
@@ -33,23 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryRound extends Operation {
     private static final long WATCH_NANOS = 100_000_000;
-
-    /** Of all replies together. */
-    private static final int MAX_BYTES = 32 << 20;
-
-    /**
-     * @param records in order
-     * @param newest no change that was acknowledged before the round is later
-     * @param full whether some server had more than a page
-     * @param leaders the spans that each has answered for
-     */
-    record Result(
-            List<HistoryRecord> records,
-            long through,
-            long newest,
-            boolean full,
-            long epoch,
-            Map<Peer, SpanSet> leaders) {}
 
     /** Keys that are yet to be answered for. */
     private static final class Part {
@@ -72,37 +52,22 @@ final class HistoryRound extends Operation {
 
     private record Ask(Peer peer, List<Part> parts) {}
 
-    private final HistoryRequest question;
-    private final long cursorEpoch;
-    private final Consumer<Result> done;
+    private final Interval interval;
+    private final Consumer<Interval> done;
     private final List<Ask> asks = new ArrayList<>();
-    private final List<HistoryRecord> records = new ArrayList<>();
-    private final Map<Peer, SpanSet> leaders = new LinkedHashMap<>();
     private List<Part> unasked = new ArrayList<>();
 
     /** Those whose servers have all refused, until {@link #retryNanos}. */
     private final List<Part> resting = new ArrayList<>();
 
     private long retryNanos;
-    private long through;
-    private long newest;
-    private long epoch;
-    private boolean full;
     private String lastRefusal = "";
 
-    /** @param cursorEpoch the round fails if any of the ground has been recovered since this recovery epoch */
-    HistoryRound(Scope scope, List<Span> ground, HistoryRequest question, long cursorEpoch, Consumer<Result> done) {
+    HistoryRound(Scope scope, List<Span> ground, Interval interval, Consumer<Interval> done) {
         super(scope);
-        this.question = question;
-        this.cursorEpoch = cursorEpoch;
+        this.interval = interval;
         this.done = done;
-        this.through = question.getUntil();
         ground.forEach(span -> unasked.add(new Part(span, new LeaderSearch(cluster.peers), null)));
-    }
-
-    /** Nobody waits for a backlog by the millisecond, so its pages are larger than a search's. */
-    static int pageBytes(ClientOptions options) {
-        return IntMath.saturatedMultiply(options.pageBytes(), 4);
     }
 
     @Override
@@ -179,12 +144,7 @@ final class HistoryRound extends Operation {
             return;
         }
         parts.sort(Comparator.comparing(part -> part.span.start()));
-        HistoryRequest.Builder request = question.toBuilder()
-                .setUntil(through)
-                .setAtLeast(Math.min(through, question.getAtLeast()))
-                .setPageBytes(Math.min(
-                        pageBytes(options), (int) Math.min(MAX_BYTES, options.maxAnswerBytes() / 4) / servers))
-                .setPast(target.past);
+        HistoryRequest.Builder request = interval.request(servers).setPast(target.past);
         parts.forEach(part -> request.addSpans(Wire.of(part.span)));
         Ask ask = new Ask(target.peer, parts);
         asks.add(ask);
@@ -210,27 +170,15 @@ final class HistoryRound extends Operation {
         if (!unasked.isEmpty()) {
             resume();
         } else if (asks.isEmpty() && resting.isEmpty()) {
-            finish();
+            end();
+            interval.finish(done);
         }
     }
 
     private void take(Ask ask, HistoryReply reply) {
-        if (reply.getEpoch() > cursorEpoch) {
-            fail(FeedCursor.expired("a range has been recovered since"));
-            return;
-        }
-        if (reply.getUnrecorded()) {
-            fail(FeedCursor.expired("no feed has read its layers for longer than the history is kept"));
-            return;
-        }
-        through = Math.min(through, reply.getThrough());
-        newest = Math.max(newest, reply.getNewest());
-        epoch = Math.max(epoch, reply.getEpoch());
-        full |= reply.getFull();
-        scope.hold(reply.getRecords().size());
-        records.addAll(HistoryRecord.listOf(reply.getRecords().toByteArray()));
+        interval.add(reply);
         SpanSet led = ask.parts.get(0).holders == null
-                ? leaders.computeIfAbsent(ask.peer, peer -> new SpanSet())
+                ? interval.leaders.computeIfAbsent(ask.peer, peer -> new SpanSet())
                 : new SpanSet();
         ask.parts.forEach(part -> led.add(part.span));
         if (reply.getMissesCount() > 0) {
@@ -252,7 +200,7 @@ final class HistoryRound extends Operation {
             unasked.add(new Part(span, part.search, part.holders.after(ask.peer, miss)));
         } else if (miss.getLacking()) {
             // They may have applied more than is complete.
-            through = Math.min(through, miss.getHasFrom());
+            interval.through = Math.min(interval.through, miss.getHasFrom());
             unasked.add(new Part(span, part.search, FormerHolders.of(miss)));
         } else {
             led.remove(span);
@@ -293,18 +241,6 @@ final class HistoryRound extends Operation {
             part.search.refusedBy(refuser, route);
         }
         unasked.add(part);
-    }
-
-    private void finish() {
-        records.removeIf(record -> record.time() > through);
-        records.sort(HistoryRecord.ORDER);
-        if (records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
-            fail(FeedCursor.expired(
-                    "the history has a gap since, as from a recovery, or a time in which no feed read it"));
-            return;
-        }
-        end();
-        done.accept(new Result(records, through, newest, full, epoch, leaders));
     }
 
     private void giveUp(Part part) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call for a page of changes. It reads until it has all that was acknowledged before it began, or the page is full. */
@@ -65,10 +66,10 @@ public final class Poll {
         position.setEpoch(Long.MAX_VALUE);
         round(
                 feed.request(0),
-                started -> round(feed.request(0).setAtLeast(started.newest()).setUntil(started.newest()), closed -> {
+                started -> round(feed.request(0).setAtLeast(started.newest).setUntil(started.newest), closed -> {
                     position.setCluster(scope.cluster.calls.cluster())
-                            .setTime(closed.through())
-                            .setEpoch(Math.max(started.epoch(), lastRecovery()));
+                            .setTime(closed.through)
+                            .setEpoch(Math.max(started.epoch, lastRecovery()));
                     if (snapshot) {
                         Snapshot.begin(scope, position, this::resume);
                     } else {
@@ -99,17 +100,19 @@ public final class Poll {
         long after = position.getTime();
         long until = position.getWindow() == 0 ? Long.MAX_VALUE : LongMath.saturatedAdd(after, position.getWindow());
         round(feed.request(after).setAtLeast(atLeast).setUntil(until).setLimit(page.room()), result -> {
-            goal = goal == 0 ? Math.max(1, result.newest()) : goal;
-            boolean tookAll = page.addAll(result.records(), result.through());
-            if (!tookAll || result.full()) {
+            goal = goal == 0 ? Math.max(1, result.newest) : goal;
+            boolean tookAll = page.addAll(result.records, result.through);
+            if (!tookAll || result.full) {
                 narrow(after, result);
-            } else if (result.through() == until) {
-                position.setWindow(
-                        result.records().isEmpty() ? 0 : LongMath.saturatedMultiply(position.getWindow(), 2));
+            } else if (result.through == until) {
+                position.setWindow(result.records.isEmpty() ? 0 : LongMath.saturatedMultiply(position.getWindow(), 2));
             }
             if (!tookAll || position.getTime() < goal) {
                 goOn(() -> read(goal));
-            } else if (page.isEmpty() && isWaiting()) {
+                return;
+            }
+            position.setWindow(0);
+            if (page.isEmpty() && isWaiting()) {
                 await(result);
             } else {
                 finish(false);
@@ -118,27 +121,33 @@ public final class Poll {
     }
 
     /** Each server fills its reply, and all that is later than the page's end is thrown away. So the next asks for less time. */
-    private void narrow(long after, HistoryRound.Result result) {
-        long taken = result.records().stream()
+    private void narrow(long after, Interval result) {
+        long taken = result.records.stream()
                 .filter(record -> record.time() <= position.getTime())
                 .count();
         double pages = page.room() == 0 ? (double) page.size() / Math.max(1, taken) : 1;
         position.setWindow((long) (1 + (double) (position.getTime() - after) * pages * 1.1));
     }
 
-    private void await(HistoryRound.Result last) {
+    private void await(Interval last) {
         long left = waitEndNanos - scope.cluster.loop.nanos();
         LongConsumer woken = news -> {
             goal = 0;
             renew();
-            position.setWindow(0);
             read(Math.max(news, position.getTime() + MIN_STEP_NANOS));
         };
-        new AwaitNews(scope.cluster, feed.request(position.getTime()), left, woken).start(last.leaders());
+        new AwaitNews(scope.cluster, feed.request(position.getTime()), left, woken).start(last.leaders);
     }
 
-    private void round(HistoryRequest.Builder request, Consumer<HistoryRound.Result> then) {
-        new HistoryRound(scope, feed.covering(), request.build(), position.getEpoch(), then).resume();
+    private void round(HistoryRequest.Builder request, Consumer<Interval> then) {
+        Supplier<Interval> interval = () -> new Interval(scope, request.build(), position.getEpoch());
+        Runnable byRoutes = () -> new HistoryRound(scope, feed.covering(), interval.get(), then).resume();
+        // A backlog often needs former servers, and its pages are too large to read twice.
+        if (feed.area() == null && position.getWindow() == 0) {
+            new BroadcastRound(scope, interval.get(), then, byRoutes).start();
+        } else {
+            byRoutes.run();
+        }
     }
 
     private void goOn(Runnable next) {

@@ -103,7 +103,7 @@ final class Snapshot {
         ScanRequest question = ScanRequest.newBuilder()
                 .setHomes(Wire.of(feed.homes()))
                 .addAllLayers(feed.layers())
-                .setPageBytes(HistoryRound.pageBytes(scope.options))
+                .setPageBytes(Interval.pageBytes(scope.options))
                 .setLimit(page.room())
                 .build();
         ScanReply before = ScanReply.newBuilder()
@@ -148,19 +148,19 @@ final class Snapshot {
                 .setAtLeast(goal)
                 .setMaxVersion(position.getSnapshot().getVersion())
                 .build();
-        Consumer<HistoryRound.Result> onResult = result -> {
-            for (HistoryRecord record : result.records()) {
+        Consumer<Interval> onResult = result -> {
+            for (HistoryRecord record : result.records) {
                 if (record.kind() == HistoryRecord.Kind.PUT) {
                     rows.remove(new Version(record.name(), record.version()));
                 }
             }
-            if (result.through() >= goal) {
+            if (result.through >= goal) {
                 then.run();
             } else {
-                removeLate(keys, result.through(), goal, then);
+                removeLate(keys, result.through, goal, then);
             }
         };
         scope.renew();
-        new HistoryRound(scope, List.of(keys), request, position.getEpoch(), onResult).resume();
+        new HistoryRound(scope, List.of(keys), new Interval(scope, request, position.getEpoch()), onResult).resume();
     }
 }

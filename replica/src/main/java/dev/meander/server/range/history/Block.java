@@ -26,7 +26,7 @@ public final class Block {
     private long layers;
     private byte @Nullable [] bytes;
 
-    /** The cluster time of its last save, and the {@link Changes#number} of that. */
+    /** When it was last saved, by the log's clock, and the {@link Changes#number} of that. */
     long savedMillis;
 
     long savedIn;

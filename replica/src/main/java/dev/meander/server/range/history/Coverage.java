@@ -24,22 +24,28 @@ public final class Coverage {
 
     private final List<Tenure> ended = new ArrayList<>();
     private long trimmed;
+    private long outdated;
     final long savedOffset;
 
-    /** The latest time of any tenure, as it was at that cluster time. */
+    /** The latest time of any tenure, as it was at that moment. */
     private long agingTime;
 
     private long agingSinceMillis;
 
     Coverage(HistoryCoverage saved) {
         trimmed = saved.getTrimmed();
+        outdated = saved.getOutdated();
         savedOffset = saved.getOffset();
         keep(saved.getTenuresList());
     }
 
-    /** Records up to this time may have been deleted. */
-    public long trimmed() {
-        return trimmed;
+    /** Whether the records just after this time are past the retention. */
+    public boolean isOutdated(long time) {
+        return time < outdated;
+    }
+
+    void outdate(long time) {
+        outdated = Math.max(outdated, time);
     }
 
     /** The tenures that make up these keys, which must be a replica's. Each is cut to what is left of it. */
@@ -90,6 +96,7 @@ public final class Coverage {
             return false;
         }
         boolean changed = trim(agingTime);
+        outdate(agingTime);
         agingSinceMillis = nowMillis;
         agingTime = all().mapToLong(Coverage::latest).max().orElse(0);
         return changed;
@@ -99,7 +106,10 @@ public final class Coverage {
     HistoryCoverage.Builder save() {
         List<Tenure> needed = all().filter(tenure -> latest(tenure) > trimmed).toList();
         keep(needed);
-        return HistoryCoverage.newBuilder().setTrimmed(trimmed).addAllTenures(needed);
+        return HistoryCoverage.newBuilder()
+                .setTrimmed(trimmed)
+                .setOutdated(outdated)
+                .addAllTenures(needed);
     }
 
     private Stream<Tenure> all() {

@@ -52,6 +52,9 @@ public final class HistoryLog implements RangeHistory.Log {
     private final ArrayDeque<Block> blocks = new ArrayDeque<>();
 
     private final ArrayDeque<Block> cached = new ArrayDeque<>();
+    /** Blocks age by a clock that runs only while the server does, so that no jump of any other deletes them early. */
+    private final long offsetMillis;
+
     private long openedMillis;
 
     /** No block that is only on the disk has a later record. */
@@ -73,6 +76,8 @@ public final class HistoryLog implements RangeHistory.Log {
                 .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
                 .sorted(Comparator.comparingLong(block -> block.serial))
                 .forEach(blocks::add);
+        offsetMillis = (blocks.isEmpty() ? 0 : blocks.getLast().savedMillis)
+                - services.loop().nanos() / 1_000_000;
         evictedTime = blocks.stream().mapToLong(Block::maxTime).max().orElse(0);
         openBlock();
     }
@@ -177,16 +182,14 @@ public final class HistoryLog implements RangeHistory.Log {
         }
         for (Block block : cached) {
             if (!block.isSaved()) {
-                changes.putRecord(
-                        recordOf(block),
-                        block.save(changes, services.clusterTime().millis()).toByteArray());
+                changes.putRecord(recordOf(block), block.save(changes, millis()).toByteArray());
             }
         }
     }
 
     /** Gives up memory, and the oldest blocks. Items come first on a disk that is filling up. */
     public void tick(Changes changes, long durableNumber) {
-        long now = services.clusterTime().millis();
+        long now = millis();
         if (blocks.getLast().length() == 0) {
             openedMillis = now;
         } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION) {
@@ -214,10 +217,17 @@ public final class HistoryLog implements RangeHistory.Log {
         }
     }
 
+    private long millis() {
+        return offsetMillis + services.loop().nanos() / 1_000_000;
+    }
+
     private void deleteOldest(Changes changes) {
         Block oldest = blocks.remove();
         cached.remove(oldest);
         var _ = coverage.trim(oldest.maxTime());
+        if (millis() - oldest.savedMillis > retentionMillis) {
+            coverage.outdate(oldest.maxTime());
+        }
         changes.deleteRecord(recordOf(oldest));
     }
 
@@ -225,7 +235,7 @@ public final class HistoryLog implements RangeHistory.Log {
         Block last = blocks.peekLast();
         blocks.add(last == null ? new Block(0, coverage.savedOffset) : new Block(last.serial + 1, end()));
         cached.add(blocks.getLast());
-        openedMillis = last == null ? 0 : Math.max(openedMillis, last.savedMillis);
+        openedMillis = millis();
     }
 
     private void saveCoverage(Changes changes) {

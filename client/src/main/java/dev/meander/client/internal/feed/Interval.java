@@ -1,0 +1,90 @@
+package dev.meander.client.internal.feed;
+
+import com.google.common.math.IntMath;
+import dev.meander.client.ClientOptions;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.wire.HistoryReply;
+import dev.meander.wire.HistoryRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The records of some ground from one time to another, as the replies of one round give them. */
+final class Interval {
+    /** Of all replies together. */
+    private static final int MAX_BYTES = 32 << 20;
+
+    /** In order, once it is finished. */
+    final List<HistoryRecord> records = new ArrayList<>();
+
+    /** The servers at which to wait for news, and of which keys. */
+    final Map<Peer, SpanSet> leaders = new LinkedHashMap<>();
+
+    long through;
+
+    /** No change that was acknowledged before the round is later. */
+    long newest;
+
+    long epoch;
+
+    /** Whether some server had more than a page. */
+    boolean full;
+
+    private final Scope scope;
+    private final HistoryRequest question;
+    private final long cursorEpoch;
+
+    /** @param cursorEpoch the call fails if any of the ground has been recovered since this recovery epoch */
+    Interval(Scope scope, HistoryRequest question, long cursorEpoch) {
+        this.scope = scope;
+        this.question = question;
+        this.cursorEpoch = cursorEpoch;
+        this.through = question.getUntil();
+    }
+
+    /** Nobody waits for a backlog by the millisecond, so its pages are larger than a search's. */
+    static int pageBytes(ClientOptions options) {
+        return IntMath.saturatedMultiply(options.pageBytes(), 4);
+    }
+
+    /** For one of so many servers. It has no spans yet. */
+    HistoryRequest.Builder request(int servers) {
+        int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
+        return question.toBuilder()
+                .setUntil(through)
+                .setAtLeast(Math.min(through, question.getAtLeast()))
+                .setPageBytes(Math.min(pageBytes(scope.options), share));
+    }
+
+    /** May fail the call. */
+    void add(HistoryReply reply) {
+        if (reply.getEpoch() > cursorEpoch) {
+            scope.fail(FeedCursor.expired("a range has been recovered since"));
+        } else if (reply.getUnrecorded()) {
+            scope.fail(FeedCursor.expired("no feed has read its layers for longer than the history is kept"));
+        }
+        through = Math.min(through, reply.getThrough());
+        newest = Math.max(newest, reply.getNewest());
+        epoch = Math.max(epoch, reply.getEpoch());
+        full |= reply.getFull();
+        scope.hold(reply.getRecords().size());
+        records.addAll(HistoryRecord.listOf(reply.getRecords().toByteArray()));
+    }
+
+    /** Once the replies cover the ground. */
+    void finish(Consumer<Interval> done) {
+        records.removeIf(record -> record.time() > through);
+        records.sort(HistoryRecord.ORDER);
+        if (records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
+            scope.fail(FeedCursor.expired(
+                    "the history has a gap since, as from a recovery, or a time in which no feed read it"));
+        } else {
+            done.accept(this);
+        }
+    }
+}
