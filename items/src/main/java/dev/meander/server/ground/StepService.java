@@ -2,6 +2,7 @@ package dev.meander.server.ground;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
@@ -173,7 +174,7 @@ public final class StepService {
     private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
         int next = 0;
         int forwards = 0;
-        List<DiskProgress> disks = calls.stream().anyMatch(call -> call.request.getDisksCount() > 0)
+        List<DiskProgress> disks = Iterables.any(calls, call -> call.request.getDisksCount() > 0)
                 ? replicas.rollback.progressOf(List.of(replica.raft().members()))
                 : List.of();
         for (Call call : calls) {

@@ -3,8 +3,10 @@ package dev.meander.server.rollback;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Setting;
@@ -25,13 +27,13 @@ import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -349,13 +351,26 @@ public final class RollbackDetector {
 
     /** How far the disks of these voters have got. At their leader, that is past all that they have committed. */
     public List<DiskProgress> progressOf(Collection<Members> groups) {
-        return groups.stream()
-                .flatMap(DiskPeers::votersOf)
-                .distinct()
-                .map(node ->
-                        node == self ? progress(self, boot, syncsAtBoot, owner.syncedBatches()) : progress.get(node))
-                .filter(Objects::nonNull)
-                .toList();
+        // Twice for each write at light load, where a stream took 2% of the loop's time.
+        List<DiskProgress> disks = new ArrayList<>();
+        for (Members group : groups) {
+            group.getVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
+            group.getOldVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
+        }
+        return disks;
+    }
+
+    private void addProgress(long node, List<DiskProgress> disks) {
+        for (DiskProgress disk : disks) {
+            if (disk.getNode() == node) {
+                return;
+            }
+        }
+        DiskProgress disk =
+                node == self ? progress(self, boot, syncsAtBoot, owner.syncedBatches()) : progress.get(node);
+        if (disk != null) {
+            disks.add(disk);
+        }
     }
 
     private static DiskProgress progress(long node, long boot, long syncsAtBoot, long syncs) {
@@ -378,7 +393,7 @@ public final class RollbackDetector {
 
     /** Whether hearsay shows that the sender, whose disk is among these, has started from an old copy. */
     public boolean isOldCopy(long sender, List<DiskProgress> disks) {
-        return disks.stream().anyMatch(disk -> disk.getNode() == sender && hearsay.provesOld(disk));
+        return Iterables.any(disks, disk -> disk.getNode() == sender && hearsay.provesOld(disk));
     }
 
     /** Fills in every batch that leaves. */

@@ -2,6 +2,7 @@ package dev.meander.server.home.link;
 
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
@@ -30,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -231,7 +231,7 @@ public final class GroundCaller {
     void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
         List<Replica> homes = homesOf(request.getStepsList());
         request.addAllDisks(replicas.rollback.progressOf(
-                homes.stream().map(home -> home.raft().members()).toList()));
+                Lists.transform(homes, home -> home.raft().members())));
         Consumer<Message> heard = reply -> {
             List<DiskProgress> disks = reply.getStepReply().getDisksList();
             replicas.rollback.hear(disks);
@@ -251,11 +251,18 @@ public final class GroundCaller {
     }
 
     private List<Replica> homesOf(List<Change> steps) {
-        return steps.stream()
-                .map(step -> replicas.owning(ItemName.of(step.getName()).homeKey()))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+        List<Replica> homes = new ArrayList<>();
+        for (Change step : steps) {
+            Key key = ItemName.of(step.getName()).homeKey();
+            // A home's steps come in a row.
+            if (homes.isEmpty() || !homes.getLast().span().contains(key)) {
+                Replica home = replicas.owning(key);
+                if (home != null && !homes.contains(home)) {
+                    homes.add(home);
+                }
+            }
+        }
+        return homes;
     }
 
     /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */

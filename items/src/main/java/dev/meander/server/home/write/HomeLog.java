@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.home.write.HomeLeader.failed;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.meander.server.base.Overload;
@@ -189,7 +190,7 @@ final class HomeLog {
         proposedNanos = home.services.loop().nanos();
         HomeBatch.Builder batch = newBatch();
         again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
-        batch.setFresh(writes.stream().allMatch(itemWrite -> itemWrite.fresh));
+        batch.setFresh(Iterables.all(writes, itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
         for (ItemWrite itemWrite : writes) {
             batch.addWrites(itemWrite.propose()).addCells(itemWrite.cell);
