@@ -33,18 +33,6 @@ final class Follower {
     /** The other follower, if it has yet to be told of the last entries; or 0. */
     private long untold;
 
-    /** How much of that it has synced. */
-    private long syncedByThird;
-
-    /** The ends of the appends that commit once both followers have synced them. */
-    private final ArrayDeque<Long> betweenFollowers = new ArrayDeque<>();
-
-    /** The other follower of the last such append, that append's end, and how far that follower knows this one's sync. */
-    private long partner;
-
-    private long partnerAwaits;
-    private long partnerKnows;
-
     /** It has committed on the other follower's word, which the leader may not have. */
     private boolean owesCommit;
 
@@ -104,11 +92,7 @@ final class Follower {
         if (append.getEntriesCount() == 0) {
             return;
         }
-        if (accepted && append.getBetweenFollowers()) {
-            partner = append.getThird();
-            partnerAwaits = Math.max(partnerAwaits, append.getIndex() + append.getEntriesCount());
-            betweenFollowers.add(partnerAwaits);
-        } else if (accepted) {
+        if (accepted) {
             owesAcknowledgement = true;
             untold = append.getThird();
         } else {
@@ -118,7 +102,6 @@ final class Follower {
 
     void onReceived(RaftMessage word) {
         receivedByThird = Math.max(receivedByThird, word.getIndex());
-        syncedByThird = Math.max(syncedByThird, word.getSynced());
         commitWhatBothSynced();
     }
 
@@ -126,11 +109,6 @@ final class Follower {
         while (!offers.isEmpty() && (offers.element().index <= log.commit() || mayTake(offers.element()))) {
             owesCommit |= offers.element().needsThird && offers.element().index > log.commit();
             log.commitTo(offers.remove().index);
-        }
-        long settled = Math.min(synced(), Math.max(syncedByThird, log.commit()));
-        while (!betweenFollowers.isEmpty() && betweenFollowers.element() <= settled) {
-            log.commitTo(betweenFollowers.remove());
-            owesCommit = true;
         }
     }
 
@@ -144,16 +122,10 @@ final class Follower {
             untold = 0;
         }
         long synced = synced();
-        if (partnerKnows < Math.min(synced, partnerAwaits)) {
-            partnerKnows = Math.min(synced, partnerAwaits);
-            output.send(outbox.message(RaftMessage.Type.RECEIVED, partner)
-                    .setIndex(partnerKnows)
-                    .setSynced(partnerKnows));
-        }
         if (owesCommit || (owesAcknowledgement && (synced == matched || synced > acknowledged))) {
             owesCommit = false;
             acknowledged = synced;
-            owesAcknowledgement &= synced < matched;
+            owesAcknowledgement = synced < matched;
             output.send(outbox.message(RaftMessage.Type.APPEND_REPLY, leader)
                     .setHint(matched)
                     .setIndex(synced)

@@ -245,9 +245,8 @@ final class Leader {
             }
             boolean owesCommit = Math.max(follower.commitSent, follower.commit) < log.commit();
             // One that has synced and not committed has missed the other follower's word.
-            boolean commitsItself = (syncFirst || offers == Offers.BETWEEN_FOLLOWERS)
-                    && follower.offered >= log.commit()
-                    && !(follower.match() >= log.commit() && isGated());
+            boolean commitsItself =
+                    syncFirst && follower.offered >= log.commit() && !(follower.match() >= log.commit() && isGated());
             boolean awaitsCommit = owesCommit && !commitsItself;
             if (follower.heartbeatDue || follower.roundSent < round) {
                 output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT)
@@ -280,31 +279,26 @@ final class Leader {
 
     /** How much of the log up to {@code sent} the follower's own sync would commit, if it may be told so; or 0. */
     private long offerable(Progress follower, long sent) {
-        long synced = offers == Offers.BETWEEN_FOLLOWERS ? sent : Math.min(sent, ledger.durable());
+        long synced = Math.min(sent, ledger.durable());
         // An earlier term's entry may be on a majority and still be overwritten.
         return offers != Offers.NONE
                         && synced >= termStart
                         && log.quorum().isMadeBy(self, follower.replica)
-                        && (!needsThird() || thirdFor(follower) != 0)
+                        && (!isGated() || thirdFor(follower) != 0)
                 ? synced
                 : 0;
     }
 
     /** The voter whose word the follower needs to take an offer, or 0. */
     private long thirdFor(Progress follower) {
-        return needsThird() ? log.quorum().third(self, follower.replica) : 0;
-    }
-
-    private boolean needsThird() {
-        return offers == Offers.BETWEEN_FOLLOWERS || (offers != Offers.NONE && isGated());
+        return offers != Offers.NONE && isGated() ? log.quorum().third(self, follower.replica) : 0;
     }
 
     private RaftMessage.Builder withOffer(RaftMessage.Builder append, Progress follower, long sent) {
-        long index = offerable(follower, sent);
-        follower.offered = Math.max(follower.offered, index);
-        offered = Math.max(offered, index);
-        append.setThird(thirdFor(follower));
-        return offers == Offers.BETWEEN_FOLLOWERS ? append.setBetweenFollowers(index != 0) : append.setSynced(index);
+        long synced = offerable(follower, sent);
+        follower.offered = Math.max(follower.offered, synced);
+        offered = Math.max(offered, synced);
+        return append.setSynced(synced).setThird(thirdFor(follower));
     }
 
     private RaftMessage.Builder messageTo(Progress follower, RaftMessage.Type type) {

@@ -9,11 +9,5 @@ public enum Offers {
     /** Entries leave at once, and the offer follows when the leader's sync is done. */
     AFTER_ENTRIES,
     /** Entries wait for the leader's sync and take the offer along, which saves a message. */
-    WITH_ENTRIES,
-    /**
-     * For three voters. Entries leave at once, and each follower tells the other when it has synced them. The two are a
-     * quorum, so nothing waits for the leader's disk, and neither replies until it has committed. If one of them fails,
-     * only a heartbeat finds out how far the other has got.
-     */
-    BETWEEN_FOLLOWERS
+    WITH_ENTRIES
 }

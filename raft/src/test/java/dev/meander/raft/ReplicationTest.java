@@ -234,35 +234,6 @@ class ReplicationTest {
     }
 
     @Test
-    void followersCommitBetweenThemOnlyWhatBothHaveSynced() {
-        Group group = Group.led(3, Group.voters(1, 2, 3));
-        group.raft(1).setOffers(Offers.BETWEEN_FOLLOWERS);
-        group.replica(1).diskStalled = true;
-        group.replica(3).diskStalled = true;
-        long index = group.write(1);
-        assertThat(group.raft(2).commit()).isLessThan(index);
-        assertThat(group.raft(3).commit()).isLessThan(index);
-
-        group.drop = message -> message.getFrom() == 1;
-        group.replica(3).diskStalled = false;
-        group.settle();
-        for (long replica = 1; replica <= 3; replica++) {
-            assertThat(group.raft(replica).commit()).isEqualTo(index);
-        }
-    }
-
-    @Test
-    void twoFollowersOfFiveVotersCommitNothingBetweenThem() {
-        Group group = Group.led(5, Group.voters(1, 2, 3, 4, 5));
-        group.raft(1).setOffers(Offers.BETWEEN_FOLLOWERS);
-        group.drop = message -> message.getTo() > 3;
-        group.replica(1).diskStalled = true;
-        long index = group.write(1);
-        assertThat(group.raft(2).lastIndex()).isEqualTo(index);
-        assertThat(group.raft(2).commit()).isLessThan(index);
-    }
-
-    @Test
     void behindAClosedGateNobodyCommitsWhatAVoterLacks() {
         Group group = gated();
         group.isolate(2, 3);

@@ -124,10 +124,6 @@ final class Simulation {
         }
     }
 
-    private Offers anyOffers() {
-        return chance(1.0 / 3) ? Offers.BETWEEN_FOLLOWERS : chance(0.5) ? Offers.WITH_ENTRIES : Offers.AFTER_ENTRIES;
-    }
-
     private void work(Replica replica) {
         Raft raft = replica.raft;
         if ((now + replica.id) % STEPS_PER_TICK == 0) {
@@ -137,7 +133,7 @@ final class Simulation {
             lead(replica);
         }
         if (!faulty || chance(0.8)) {
-            raft.setOffers(chance(offers) ? anyOffers() : Offers.NONE);
+            raft.setOffers(chance(offers) ? (chance(0.5) ? Offers.WITH_ENTRIES : Offers.AFTER_ENTRIES) : Offers.NONE);
             raft.flush(replica);
         }
         boolean syncing = true;

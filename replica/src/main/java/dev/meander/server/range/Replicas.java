@@ -619,9 +619,6 @@ public final class Replicas {
         @Override
         public void sign(PeerBatch.Builder batch) {
             batch.setClockCeiling(ceilings.own());
-            if (rollback.hasPairReports()) {
-                batch.setSyncMicros((int) (syncMonitor.usualNanos() / 1000));
-            }
             rollback.sign(
                     batch.setDiskSlow(syncMonitor.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
         }

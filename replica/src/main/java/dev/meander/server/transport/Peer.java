@@ -41,9 +41,6 @@ final class Peer implements Quiescence.Peer {
     boolean diskSlow;
     boolean logHangs;
 
-    /** How long its syncs usually take, or 0 if it does not say. */
-    long syncNanos;
-
     /** See {@link Starvation}. */
     long delayNanos;
 
@@ -140,7 +137,6 @@ final class Peer implements Quiescence.Peer {
         full = incoming.getDiskFull();
         stopping = incoming.getStopping();
         diskSlow = incoming.getDiskSlow();
-        syncNanos = 1000 * Integer.toUnsignedLong(incoming.getSyncMicros());
         logHangs = incoming.getLogHangs();
     }
 

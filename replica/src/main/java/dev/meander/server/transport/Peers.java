@@ -166,12 +166,6 @@ public final class Peers {
         return roundTrip.nanos();
     }
 
-    /** How long that peer's syncs usually take, or 0 if it has not said, or is in any trouble. */
-    public long syncNanos(long node) {
-        Peer peer = peers.get(node);
-        return peer == null || peer.diskSlow || peer.isOverdue(ticks) || !canLead(node) ? 0 : peer.syncNanos;
-    }
-
     public boolean isFull(long node) {
         Peer peer = peers.get(node);
         return peer != null && peer.full;

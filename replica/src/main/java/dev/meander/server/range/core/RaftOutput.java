@@ -20,7 +20,6 @@ final class RaftOutput implements Output {
     private final ReplicaHost.Store store;
     private final Peers peers;
     private final SyncMonitor syncMonitor;
-    private final ThriftyPolicy thrifty;
     /** A synced write of entries that Raft has yet to be told of, or 0. */
     private long withheldToken;
     /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
@@ -29,8 +28,6 @@ final class RaftOutput implements Output {
     private boolean replyAwaited;
 
     private long awaitedIndex;
-    /** As a follower: the last entry that came unhurried, unless a message in a hurry has followed. */
-    private long lazyIndex;
 
     RaftOutput(Replica replica, ReplicaHost.Parts parts) {
         this.replica = replica;
@@ -38,20 +35,11 @@ final class RaftOutput implements Output {
         this.store = parts.store();
         this.peers = parts.peers();
         this.syncMonitor = parts.syncMonitor();
-        this.thrifty = new ThriftyPolicy(replica, peers, syncMonitor);
     }
 
     void received(RaftMessage message) {
         if (message.getUnhurried()) {
-            if (message.getEntriesCount() > 0) {
-                lazyIndex = message.getIndex() + message.getEntriesCount();
-            }
             return;
-        }
-        if (lazyIndex != 0) {
-            awaitedIndex = Math.max(awaitedIndex, lazyIndex);
-            lazyIndex = 0;
-            store.syncSoon();
         }
         if (message.getType() == RaftMessage.Type.HEARTBEAT) {
             replyAwaited = true;
@@ -66,25 +54,19 @@ final class RaftOutput implements Output {
     }
 
     void flush() {
-        boolean mayOffer = mayOffer();
-        thrifty.update(mayOffer && replica.kind() != RangeKind.CONTROL);
-        raft.setOffers(mayOffer ? offers() : Offers.NONE);
+        raft.setOffers(offers());
         raft.flush(this);
     }
 
-    private boolean mayOffer() {
+    private Offers offers() {
         // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
         if (!raft.isLeader()
                 || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
-            return false;
+            return Offers.NONE;
         }
         // Only the leader knows whether a pair is recorded.
-        return !replica.pairGate.isOn() || replica.pairGate.expectsAll();
-    }
-
-    private Offers offers() {
-        if (thrifty.isOn()) {
-            return replica.kind() == RangeKind.GROUND ? Offers.BETWEEN_FOLLOWERS : Offers.NONE;
+        if (replica.pairGate.isOn() && !replica.pairGate.expectsAll()) {
+            return Offers.NONE;
         }
         // Syncing before sending costs the time of one sync, and saves half of the messages.
         if (peers.roundTripNanos() > Math.max(SLOW_TRIP_NANOS, syncMonitor.usualNanos())) {
@@ -108,10 +90,9 @@ final class RaftOutput implements Output {
         return switch (message.getType()) {
             case APPEND -> {
                 if (message.getEntriesCount() > 0) {
-                    // Someone must learn of the leader's sync, to expose an old disk: this follower, or else the
-                    // ground.
+                    // One follower is enough only if it learns of the leader's sync too, and so can expose an old disk.
                     boolean synced = message.getSynced() == message.getIndex() + message.getEntriesCount();
-                    yield (synced || thrifty.isOn()) && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
+                    yield synced && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
                             ? Urgency.TICK
                             : Urgency.ROUND;
                 }
@@ -144,26 +125,14 @@ final class RaftOutput implements Output {
     @Override
     public void persist(RaftState change, long token) {
         boolean hasEntries = change.getEntriesCount() > 0;
-        Runnable synced = () -> {
+        store.log(replica, withoutHearsay(change), syncMonitor.watch(() -> {
             if (hasEntries && isBehind()) {
                 withheldToken = token;
             } else {
                 raft.persisted(token);
             }
             replica.wake();
-        };
-        if (hasEntries && isOutsideQuorum()) {
-            store.logLazily(replica, withoutHearsay(change), synced);
-        } else {
-            store.log(replica, withoutHearsay(change), syncMonitor.watch(synced));
-        }
-    }
-
-    /** Whether the last entries are meant to commit by the two other disks. */
-    private boolean isOutsideQuorum() {
-        return raft.isLeader()
-                ? thrifty.isOn() && replica.kind() == RangeKind.GROUND
-                : lazyIndex != 0 && awaitedIndex == 0;
+        }));
     }
 
     void releaseIfCaughtUp() {

@@ -48,12 +48,6 @@ public interface ReplicaHost extends PairGate.Records {
 
         void log(Replica replica, RaftState change, Runnable synced);
 
-        /** As {@link #log}, but it starts no sync. It goes with the next one, on the next tick at the latest. */
-        void logLazily(Replica replica, RaftState change, Runnable synced);
-
-        /** Has all that has been logged synced with this round. */
-        void syncSoon();
-
         /** Runs the task once everything so far is in a durable checkpoint. */
         void checkpointSoon(Runnable durable);
     }

@@ -76,7 +76,6 @@ public final class Persistence implements ReplicaHost.Store {
     private LogBatch.Builder batch = LogBatch.newBuilder();
     private List<Runnable> onSynced = new ArrayList<>();
     private int batchBytes;
-    private boolean syncDue;
     private long cluster;
     private boolean full;
     private boolean identityChanged = true;
@@ -227,45 +226,23 @@ public final class Persistence implements ReplicaHost.Store {
 
     @Override
     public void log(Replica replica, RaftState change, Runnable synced) {
-        logLazily(replica, change, synced);
-        syncDue = true;
-    }
-
-    @Override
-    public void logLazily(Replica replica, RaftState change, Runnable synced) {
         changed(replica);
         batch.addRecords(LogBatch.Record.newBuilder().setRange(replica.id()).setChange(change));
         onSynced.add(synced);
         batchBytes += change.getSerializedSize();
         loggedBytes += change.getSerializedSize();
         if (batchBytes > MAX_LOG_BATCH_BYTES) {
-            appendBatch();
+            flushLog();
         }
     }
 
     public void logHistory(DiskHistory history, Runnable synced) {
         batch.setHistory(history);
         onSynced.add(synced);
-        syncSoon();
+        flushSoon.run();
     }
 
-    @Override
-    public void syncSoon() {
-        if (!onSynced.isEmpty()) {
-            syncDue = true;
-            flushSoon.run();
-        }
-    }
-
-    /** At the end of a round. */
     public void flushLog() {
-        if (syncDue) {
-            appendBatch();
-        }
-    }
-
-    private void appendBatch() {
-        syncDue = false;
         if (!onSynced.isEmpty()) {
             List<Runnable> callbacks = onSynced;
             services.counters().count(LOG_BATCHES);
@@ -360,7 +337,6 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     public void tick(long nowNanos) {
-        syncSoon();
         if (full == disk.hasRoom()) {
             full = !full;
             LOG.warn(full ? "the disk is full: writes are refused until there is room" : "the disk has room again");
@@ -374,7 +350,7 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     private void checkpoint() {
-        appendBatch();
+        flushLog();
         checkpointNanos = services.loop().nanos();
         List<Runnable> callbacks = new ArrayList<>();
         for (Replica replica : changed) {
@@ -434,7 +410,7 @@ public final class Persistence implements ReplicaHost.Store {
                 replica.savedGeneration = range.getGeneration();
                 replica.reportFrozen();
             });
-            appendBatch();
+            flushLog();
         }
         replica.wake();
     }
