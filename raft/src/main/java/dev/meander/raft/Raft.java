@@ -103,11 +103,6 @@ public final class Raft {
         roles.flush(output);
     }
 
-    /** Emits only what is due for the disk. */
-    public void flushLog(Output output) {
-        ledger.flush(output);
-    }
-
     /** The change with this token, and all before it, are synced. */
     public void persisted(long token) {
         roles.persisted(token);

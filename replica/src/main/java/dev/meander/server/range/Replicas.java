@@ -488,10 +488,6 @@ public final class Replicas {
 
     /** Before the first of the woken replicas takes its turn. */
     private void applyTogether() {
-        if (!woken.isEmpty()) {
-            woken.forEach(Replica::logEarly);
-            persistence.flushLog();
-        }
         if (woken.size() > 1 && parallelApply.hasThreads()) {
             long now = services.loop().nanos();
             List<ParallelApply.Job> jobs = new ArrayList<>(woken.size());

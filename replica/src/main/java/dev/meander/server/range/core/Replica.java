@@ -421,13 +421,6 @@ public final class Replica implements Member {
         return applier.job(nowNanos);
     }
 
-    /** Logs its new entries ahead of its turn, so that the disk syncs them while the loop applies others. */
-    public void logEarly() {
-        if (status == Status.ACTIVE) {
-            raft.flushLog(raftOutput);
-        }
-    }
-
     /** Does all that the last inputs have made possible. */
     public void advance() {
         long now = services.loop().nanos();
