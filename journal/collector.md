@@ -29,7 +29,7 @@ milliseconds. The gain should be larger where round trips are longer or the hedg
 
 ## The choice
 
-**Shenandoah for a server that has a machine of one or two cores, and G1 elsewhere.**
+**Shenandoah for a server that has a machine of one or two cores, and G1 elsewhere.** [ZGC](#zgc-for-all-but-small-servers) has since replaced G1.
 
 - A small young generation shortens G1's pauses but doubles their sum, since the writes in progress survive every collection.
 - ZGC keeps its heap in shared memory, which by default gets no huge pages. That is our guess at its 25% more CPU.
@@ -54,3 +54,41 @@ Three servers on five cores, 3 million items, `-Xmx4g`, the mix at 30,000 a seco
 | ZGC | 9.3; - | 122; - | | 132; - | 4.2; - |
 
 Shenandoah halves the tail of queries here, and cut it from 103 ms to 33 [near the limit of 32 cores](query-threads.md#what-limits-32-cores). It still takes the whole heap, which cold data needs for the page cache, so G1 stays the default.
+
+## ZGC for all but small servers
+
+The choice above is superseded for servers of three cores or more. A query can hedge around a pause, but a write waits for every reader of its ground, and nine in ten of the slowest
+1% of writes overlapped one. With [15 million copies](full-size-memory.md), G1 also comes to hold its whole heap, so its advantage in memory is gone where memory matters.
+
+On 32 idle cores, one run each. Pauses and resident size are one server's.
+
+| | Collector | Query p99 / p99.9, ms | Write p99 / p99.9 | CPU, µs | Longest pause, ms | Resident, GB |
+|---|---|---|---|---|---|---|
+| Six full servers, `-Xmx5900m`, 5,700 a second | G1 | 2.6 / 7.8 | 15.0 / 29 | 607 | 20 | 6.0 |
+| | ZGC | 2.6 / 5.6 | 12.2 / 19 | 629, with a merge | 1.6 | 6.3 |
+| Three servers, 6 million items, `-Xms8g`, 108,000 a second | G1 | 10.6 / 25 | 272 / 360 | 78 | 24 | 5.3 |
+| | ZGC | 6.0 / 12 | 77 / 97 | 75 | 0.3 | 8.7 |
+| The same, 180,000 | G1 | 13.6 / 24 | 135 / 168 | 64 | 30 | 5.3 |
+| | ZGC | 9.6 / 20 | 158 / 204 | 68 | 1.9 | 8.7 |
+
+In the last four the loop was 90% busy, and its queue set the writes' times. The full servers' import took 108 s on G1 and 144 on ZGC, but the host withheld 313 s of CPU from the second run and next to none from the first. The smaller import took 30 and 26 s.
+
+One full server on three cores of a busy machine, `-Xmx5900m`, 950 a second:
+
+| Collector | Longest pause, ms | Write p99.9, ms | Peak resident, GB |
+|---|---|---|---|
+| G1 | 64; 83 in another run | 65 | 5.7 |
+| ZGC | 0.4; 1.1 | 39 | 5.6 |
+| Generational Shenandoah | 4.7; 1.8 | 25 | 6.4 |
+
+That machine could not tell the last two apart by latency. ZGC was chosen because every JDK has it, and it took less memory. Machines of one or two cores keep Shenandoah, which was the cheaper there.
+
+| Fear | What we found |
+|---|---|
+| No compressed pointers | A full server has 1.6 million objects, and 98% of its bytes are arrays of numbers. Wide pointers cost under a byte a copy. Compact headers were on already, and matter as little. |
+| It needs headroom | With 58% of the heap live and one collector thread, neither an import of 15 million items nor a start stalled an allocation. Three threads, or tenuring at once, changed nothing. |
+| Large values | Under 512 MB of heap, an array of 1 MiB takes 2. So small heaps keep G1, with a margin. At 1,000 MB, three servers imported, searched and exported 1,400 such values. |
+| No huge pages, since its heap is shared memory | Real. In the index alone a move took 3.5 to 4.0 µs against 3.0, as on G1 without them. A whole server's CPU differed by -3% to +6%. |
+
+**Data off the heap** was not built. It would give back those huge pages, and the collector's 5 to 25 ms a second on a full server. It would not shorten a pause, since the pauses no longer
+depend on the heap. For that, every block would need an exact release, and a mistake would be a wrong answer.

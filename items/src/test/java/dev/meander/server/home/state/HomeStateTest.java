@@ -15,6 +15,7 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HomeStateTest {
@@ -141,6 +142,16 @@ class HomeStateTest {
 
         assertThat(home.table().get(BIKE)).isEqualTo(HomeRow.ABSENT);
         assertThat(run(write(2, deleted), 5).getVersion()).isGreaterThan(deleted);
+    }
+
+    @Test
+    void sheddingKeepsTheRowsThatAnEntryWaitsFor() {
+        run(write(1, 100), 5);
+        home.checkpointed().run();
+        home.rows().pin(List.of(BIKE));
+
+        assertThat(home.rows().shed(true).pieces()).isOne();
+        assertThat(home.table().cell(BIKE)).isEqualTo(5);
     }
 
     @Test
