@@ -83,7 +83,7 @@ final class AreaSearch {
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;
             workLimit = work() + workEach;
-            if (!descend(layer, layer.root, true, false)) {
+            if (!descend(layer, layer.root, index.straddles(new Span(start, stop)), false)) {
                 hits.keepBefore(stop);
             }
             if (hits.bytes() > 2L * pageBytes) {

@@ -67,7 +67,7 @@ final class Frontier {
     }
 
     void add(Source source) {
-        open(source, source.layer().root, true);
+        open(source, source.layer().root, source.index().straddles(source.span()));
     }
 
     int leastScore() {

@@ -1,6 +1,7 @@
 package dev.meander.index;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import java.util.ArrayList;
@@ -25,6 +26,10 @@ public final class GroundIndex {
     private long bytes;
     private long memoryBytes;
     private boolean mayRepeat;
+
+    // No item is outside these. A removal leaves them as they are.
+    private long firstCell = Long.MAX_VALUE;
+    private long lastCell = -1;
 
     /** A copy of the row. */
     public byte @Nullable [] get(long cell, ItemName name) {
@@ -60,6 +65,7 @@ public final class GroundIndex {
         tally(layer, -1);
         layer.put(Probe.of(cell, name), row);
         tally(layer, 1);
+        include(cell, cell);
     }
 
     /** Returns the row. */
@@ -100,6 +106,8 @@ public final class GroundIndex {
     public GroundIndex splitOff(Key from) {
         GroundIndex rest = new GroundIndex();
         rest.mayRepeat = mayRepeat;
+        rest.include(Math.max(firstCell, from.cell()), lastCell);
+        lastCell = Math.min(lastCell, from.hash() == 0 ? from.cell() - 1 : from.cell());
         for (Iterator<Layer> own = layers.values().iterator(); own.hasNext(); ) {
             Layer layer = own.next();
             if (layer.root.endsBefore(from)) {
@@ -122,6 +130,7 @@ public final class GroundIndex {
     /** Undoes a split: takes over the trees of an index whose keys are all higher, and which must not be used again. */
     public void absorb(GroundIndex higher) {
         mayRepeat |= higher.mayRepeat;
+        include(higher.firstCell, higher.lastCell);
         for (Layer next : higher.layers.values()) {
             Layer layer = layers.putIfAbsent(next.name, next);
             if (layer != null) {
@@ -203,6 +212,17 @@ public final class GroundIndex {
             }
         }
         return found;
+    }
+
+    /** False only if every item is in the span, as is usual. A search then reads no key. */
+    boolean straddles(Span span) {
+        return new Key(firstCell, 0).isBefore(span.start())
+                || lastCell >= span.end().cell();
+    }
+
+    private void include(long first, long last) {
+        firstCell = Math.min(firstCell, first);
+        lastCell = Math.max(lastCell, last);
     }
 
     private @Nullable Block blockOf(ItemName name, Probe probe) {
