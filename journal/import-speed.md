@@ -78,7 +78,7 @@ So `Newcomers` stays: without it an import is a fifth slower and takes 45% more 
 The target allows a loop 1 µs a row. On a busy machine, with all applying on the loop, it took 7, of which applying was 46%, and no method had over 4%. The collector paused it for a tenth of the time. The importer's main thread alone takes 1.8 µs
 a row, and a server writes 1.1 KB for each. So no tuning of this path gets there.
 
-Building files would, and was **not built**. The receiving end exists, since a snapshot now arrives as a run. What is missing is the promise: a name's home and its ground would have to appear together, with
+[Bulk inserts](bulk-inserts.md) have since replaced this path and its sorting. Building files would get there, and was **not built**. The receiving end exists, since a snapshot now arrives as a run. What is missing is the promise: a name's home and its ground would have to appear together, with
 other writers and repeated ids kept out, and an import that dies between the two undone.
 
 ## Flags and windows

@@ -46,3 +46,33 @@ Three real servers on a busy machine, 1.1 million items of 1 KB, 1.25 GB of rows
 - **Each slice began by resting**, so under heavy churn the sweep fell behind. It now rests only while it has read twelve times what checkpoints have added.
 - **The manifest stayed at 21 MB**, since its limit came from its first frame, which happened to hold many unapplied entries. The limit now follows the records.
 - **The first sweep after a bulk load doubles the rows**, since no old slices exist to go as it passes: 2.8 GB for some seconds. Merges that write slices from the start would cure that. For now a sweep begins only if there is room to end it.
+
+## A folder of three times its rows
+
+A server with 15 million copies and random ids had a folder of 15.5 GB a minute after its import. Its rows come to about 5.5 GB: 260 bytes on the ground, where the id is stored twice, and 106 at home.
+We found the cause by reading, and did not trace that run. The estimate of live rows left out each ground row's name, which is a fifth of the store with such ids. So a store without one dead row looked due, and its first sweep held all rows twice, beside a merge of a level.
+
+| Option | |
+|---|---|
+| Count the names (chosen) | The homes on the same server give their mean length. It only postpones the doubling to the first real sweep. |
+| Also sweep a store that only grows (chosen) | Rows outside slices are kept under 40% of the live ones, or 1.75 GiB. That bounds every sweep, and costs a large load up to 2.5 more writes of each row, less one merge of a level. |
+| Merges that write slices | Thirty times the files, and levels that no longer count runs |
+| Punch holes behind the sweep | Only on Linux, and the scrub would have to know of them |
+
+New items also no longer hurry a sweep, since they leave nothing dead. Imported rows have lost their receipts too, which were 25 bytes each ([bulk inserts](bulk-inserts.md)).
+
+The slack was first a multiple of the smallest slice. Tests use tiny slices, so they swept on disks that they meant to fill.
+
+## Lazier while there is room
+
+Dead rows may now reach 80 to 140% of the live ones, but no more than the slack. Without that cap a full-size folder would reach 12 GB. Ground that is read from the disk is swept as before, since each run costs it a read.
+
+`StoreBench DIR 1000000 4000000 4000`, on two cores of a busy machine, twice in turn, with only this changed:
+
+| | 20 to 35% | 80 to 140% |
+|---|---|---|
+| Bytes written a row moved | 497, 516 | 320, 341 |
+| CPU a row moved, µs | 1.63, 1.76 | 1.29, 1.60 |
+| Folder at the end, MB | 343, 306 | 575, 321 |
+
+The price is room, and a start that reads up to 1.75 GiB more. A full-size server gains little, as its 20 to 35% is about the slack.

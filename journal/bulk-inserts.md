@@ -1,0 +1,105 @@
+# Bulk inserts: an import's rows stay packed, and wait for the server
+
+## The problem
+
+With 15 million copies a server, an import took the servers from their callers. On 24 machines they gave up their leads 70 times. The command returned before its ranges were in memory, so calls failed after it had said "done".
+And it was slow: 230,000 rows a second into three servers, against a target of a million, since each row was an ordinary write with its own objects, receipt and step ([before](import-speed.md)).
+
+## The roofline
+
+For rows of 165 bytes, and three servers that share one disk of 1.7 GB/s:
+
+| | Bytes written a row and server | The disk allows, rows a second | A loop may take |
+|---|---|---|---|
+| Rows only, as sorted runs | 275 | 2.0 million; 1.7 if the importer must spill | nothing |
+| Through both logs | 645 | 880,000 | 1 µs a row for a million |
+| 0.4.0, measured | 1,270 | 450,000 | It took 3.1 µs |
+
+## Staged runs, or the log
+
+| | Staged runs | Packed through the log (chosen) |
+|---|---|---|
+| Speed | A prototype without network, repeated ids or commit made 560,000 to 600,000 a second on 12 cores, where 0.4.0 made 161,000 | See below |
+| Home and ground appear together | Needs a commit over all ranges, and an undo for an importer that dies | The home logs first and rolls forward, as ever |
+| Other writers, repeated ids, several importers | A fence, or a merge at the commit | The home decides, as ever |
+| Splits, moves, recovery, the feed | Each must learn of staged files | Each sees ordinary changes |
+| Memory and disk of the importer | Two external sorts | A window |
+
+We chose the log because it adds no second way to be replicated or recovered. Staged runs were **not built**. We guessed that packing would bring the loop to 0.8 µs a row. That was wrong by over a factor of two, and the target is missed.
+
+## The design
+
+- **Only new items go packed.** A home skips any name that it has a trace of, and the client writes those singly. So there are no departures, a late copy can overwrite nothing, and rows need no receipts. One receipt for the request answers a retry, in both parts of a home that has split.
+- **The packed path knows only the usual course.** A floor, a stuck range, a new leader, a split, a drop or a recovery unpacks the pending change into ordinary ones. Both forms mean the same, so replicas need not agree on the form.
+- **The importer sorts each request along the curve.** A step is then a stretch of the same array.
+- **A lane saves one batch at a time**, retries included. That keeps the order of an id without the old pause of all batches after each failure.
+
+The first version did not check that a name is in the home's span. The simulator found it in about ten of 70 seeds, as writes applied twice.
+
+## What it gains
+
+6 million rows into three servers, on 32 idle AMD EPYC cores, three runs of each in turn. The new figure includes reading the ranges into memory, and the old one does not.
+
+| | Rows a second | One loop, s | One server's CPU, s | It wrote, GB | Importer's CPU, s |
+|---|---|---|---|---|---|
+| 0.4.0 | 196,000; 271,000; 265,000 | 18 to 21 | 53 to 79 | 7.4 to 7.7 | 36 to 49 |
+| Packed, and nothing else | 314,000; 345,000; 321,000 | 13 to 14 | 48 to 53, of which 6 to load | 6.9 | 27 to 29 |
+| The same in tmpfs | 344,000; 380,000; 352,000 | 12 to 14 | 46 to 50 | | 26 to 30 |
+
+That is 5749ff61. The later changes (e67bf9ec, 3a8b8575) were timed only on eight cores of a busy machine, where all variants are short of processors. Their counts are steadier than their times:
+
+| Change | Effect, for one server and 6 million rows |
+|---|---|
+| Large checkpoints are not merged before the next sweep | 7.3 GB written fell to 6.2. The merge then follows the import, at a fifth of a core. |
+| Checkpoints of 32 MiB, not 16. Each writes all pending items twice, to the manifest. | 6.2 GB fell to 5.5 to 6.0 |
+| Ranges that are filled on disk apply on the helper threads, and inserts begin together | The ground's share of the loop fell from 15% to 7%, and preparing took 2% |
+| Inserts begin every 60 ms, not 20 | The loop took 14.6 s against 13.8. Not kept. |
+
+On that machine, single runs of 3 million rows gave these. With `memory.mb` at an eighth of the data: 23 s, against 38 for 0.4.0. The same file again, so that every row replaces one: 35 s against 25, with 45 s of a server's CPU against 38.
+Our guess for that loss is the sorting of 65,536 rows, which went with the old loader. Replacements are now sorted within a batch and paced, and have not been timed since.
+
+Six servers on 18 idle cores took 30 million items in 108 s, ranges in memory included; 0.4.0 took 107 s without those. One server gave up its leads once. The one folder that was measured had 4.9 GB, and no call failed in the calm that followed.
+
+What is left on the loop, from a profile on a busy machine, is flat:
+
+| | Share |
+|---|---|
+| Its part of applying at home; of that, growing the tables is half | 18% |
+| Its part of applying on the ground | 7% |
+| Reading and writing sockets, frames and the log's batches | 27% |
+| Raft, steps and their answers | 20% |
+| Ticks | 6% |
+
+Each byte passes a loop about eight times, for two logs and their peers. So a million a second needs the bytes off the loop, and on one shared disk it needs staged runs. Servers with a disk each do not have that second limit.
+
+## Pacing
+
+A fixed share of the processor would need a cost for each kind of machine. The loop's lateness needs none, and shows a busy loop, a want of cores and the collector alike. So the rate falls by 30% at each tick of 20 ms that is late, and rises otherwise.
+Late is 3 ms while the server has other callers, and 50 ms without. Every server leads homes, and the importer waits for its slowest lane, so local signals slow the whole import.
+
+3 million rows beside 2,850 calls a second, with three servers and the importer on eight cores of a busy machine, under G1. One run each, so these figures may mislead.
+
+| | The import, s | Query p99 in its median second, ms | In its worst |
+|---|---|---|---|
+| No import | | 3 to 6 | |
+| 0.4.0 | 21 | 22 | 46 |
+| Paced | 43 | 7 | 99 |
+
+The worst seconds were the last three, when each server loaded four ranges at once. Half of the processors had seemed a safe share, but these servers share theirs. Beside callers they now load one at a time.
+
+Replacements first skipped the queue, since the importer learned to send them singly. They now wait in it too, and the home turns them away unlogged. The rate also falls while a server is near to giving up its leads as starved, which took a fifth off the speed on eight crowded cores. Batches in which every row has a time to live are still not paced.
+
+## Towards 400 servers
+
+Two billion items in 15 minutes are 5,600 a second for each server, which the least pace about allows. There the cost is in messages, as a home's rows scatter over 20,000 ranges. So all servers begin their inserts at the same instants, 20 ms apart for each 32 servers, and batches grow with the cluster.
+
+64 simulated servers with 5,946 ranges and four importers, at 40 µs a message and no cost for applying:
+
+| Rows come | Path | Rows a second and server | Step calls a row | Entries sent a row |
+|---|---|---|---|---|
+| In runs of 4,000 neighbours, as from `bench load` | Single writes | 30,000 | 0.017 | 0.026 |
+| | Packed | 43,000 | 0.020 | 0.031 |
+| In random order | Single writes | 8,300 | 0.65 | 0.46 |
+| | Packed | 11,900 | 0.48 | 0.20 |
+
+The packed runs had twice the rows in flight. At 400 servers a file in random order will cost nearly one call a row, and we expect it to be near the limit. One call for each server instead of each range, or sorting a million rows at the importer, would be the next step.
