@@ -33,6 +33,9 @@ the bench in ranges of 70,000, and the mix's queries; µs of processor time, wit
 | The mix's nearest 10 to 50, five runs | 13.2, 12.1, 11.1, 12.0, 12.1 | 11.3, 10.7, 9.6, 10.7, 10.6 |
 | The same under ZGC | 12.7 | 11.5 |
 | Of all layers | 24.6 | 23.5 |
+| With warm caches | 5.0 | 4.1 |
+| Of a layer of 2,000 items | 13.4 | 10.2 |
+| Beside a pile of 200,000 | 9.3 | 8.9 |
 | The nearest 1,000 | 213 | 122 |
 
 `IndexBenchmark 130` and `FilterBenchmark`, in two processes side by side, best passes of one run:
@@ -46,8 +49,8 @@ the bench in ranges of 70,000, and the mix's queries; µs of processor time, wit
 | 10 where 30% match; 2%; 0.05% | 11.8; 26.6; 52 | 10.4; 19.7; 47 |
 | Page 50; 5,000 | 23; 155 | 23; 160 |
 
-So large limits take half the time, filters 10% to 30% less, and the mix about 12% less. Small searches in the second table look worse, though their medians
-go both ways. In a server under the mix, nearest searches went from 25.3% of the query threads to 23.1%. **The aim of halving them is missed.**
+So large limits take half the time, filters 10% to 30% less, and the mix about 12% less. Small searches in the second table look worse. Timed in turns, in the first table,
+no like case was, so we put that down to noise. In a server under the mix, nearest searches went from 25.3% of the query threads to 23.1%. **The aim of halving them is missed.**
 
 ## What is left
 

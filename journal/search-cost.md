@@ -28,7 +28,7 @@ One server's query threads, with 50,000 operations a second on three servers and
 | A polygon's rows are tested by the edges between each and the one before (1a394072) | A new polygon of 12 vertices round 330 rows, 307 to 174 |
 | A box's rows are read without decoding the packing for each | 17.6 to 15.9 |
 | Replicas in flat arrays, no lock to choose a read's lane, and the reply built once (7bfb4656) | Not timed alone. Those lookups were 7% of a search for 10 results, but 0.7% of the mix. |
-| The coverer's two questions about a cell share one answer (227a4639) | Within the noise |
+| The coverer's two questions about a cell share one answer (227a4639) | 180 to 174 |
 
 In the whole mix all this, with the new nearest search, **is lost in the noise**: 79.3, 77.1 and 77.3 µs an operation without it, and 83.8, 78.4 and 79.4 with it, in turns, the last pair under a profiler.
 The mean of the search stage was 27 and 27 µs without, and 27 and 24 with. No answer was wrong.
