@@ -2,24 +2,29 @@ package dev.meander.net;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * How much of one core is not to be had for the calling thread: its own use, or more if the machine has less than the
  * rest idle. On a small machine the network and the disk can take several times what the thread does.
  */
 final class BusyMeter implements DoubleSupplier {
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final LongSupplier processorNanos;
     private final OperatingSystemMXBean machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int cores = Runtime.getRuntime().availableProcessors();
     private long wallNanos = System.nanoTime();
-    private long cpuNanos = threads.getCurrentThreadCpuTime();
+    private long cpuNanos;
+
+    BusyMeter(LongSupplier processorNanos) {
+        this.processorNanos = processorNanos;
+        this.cpuNanos = processorNanos.getAsLong();
+    }
 
     @Override
     public double getAsDouble() {
         long wall = System.nanoTime();
-        long cpu = threads.getCurrentThreadCpuTime();
+        long cpu = processorNanos.getAsLong();
         double own = (double) (cpu - cpuNanos) / Math.max(1, wall - wallNanos);
         wallNanos = wall;
         cpuNanos = cpu;

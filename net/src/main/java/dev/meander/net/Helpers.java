@@ -14,6 +14,7 @@ final class Helpers {
     private static final long SPIN_NANOS = 100_000;
 
     private final ExecutorService pool;
+    private long sleptNanos;
 
     Helpers(ThreadFactory threads) {
         this.pool = Executors.newCachedThreadPool(threads);
@@ -34,8 +35,15 @@ final class Helpers {
             while (!future.isDone() && System.nanoTime() - began < SPIN_NANOS) {
                 Thread.onSpinWait();
             }
+            long spun = System.nanoTime();
             Futures.getUnchecked(future);
+            sleptNanos += System.nanoTime() - spun;
         }
+    }
+
+    /** For how long the caller has waited for them in all. It was neither idle nor starved then. */
+    long sleptNanos() {
+        return sleptNanos;
     }
 
     void close() {
