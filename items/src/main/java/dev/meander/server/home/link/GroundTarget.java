@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class GroundTarget {
     private static final long LATELY_NANOS = 2_500_000_000L;
     private static final int MAX_REQUEST_BYTES = 256 << 10;
-    private static final int RESTS_UNTIL_LATE = 3;
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
@@ -205,14 +204,7 @@ final class GroundTarget {
             oldest = Math.min(oldest, probe.beganNanos);
         }
         admission.setCatchingUp(caller.isCatchingUp());
-        long slack = slackNanos();
-        long waited = Math.max(0, services.loop().nanos() - oldest);
-        admission.observe(length, Math.max(0, waited - slack), caller.explainedNanos() - slack);
-    }
-
-    /** A crowd's writes wait on purpose, and longer while searches fill the network. That is no overload. */
-    private long slackNanos() {
-        return Math.min(RESTS_UNTIL_LATE * restNanos, caller.explainedNanos() / 2);
+        admission.observe(length, Math.max(0, services.loop().nanos() - oldest), caller.explainedNanos());
     }
 
     private static long oldest(List<Step> steps) {
@@ -302,11 +294,10 @@ final class GroundTarget {
         notesFull = reply.getNotesFull();
         restNanos = 1000L * reply.getRestMicros();
         reply.getHintsList().forEach(services.map()::learn);
-        long slack = slackNanos();
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
-            admission.finished(1, step.beganNanos() + slack, now);
+            admission.finished(1, step.beganNanos(), now);
             if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
                 caller.forwarding.send(step);
             } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
