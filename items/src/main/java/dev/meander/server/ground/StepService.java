@@ -41,6 +41,9 @@ public final class StepService {
     /** An entry takes no more calls once it has this much. */
     private static final int FULL_BYTES = 256 << 10;
 
+    /** Between the entries of a range whose steps have rested for much longer anyway. All such ranges log together. */
+    private static final long CROWD_PERIOD_MICROS = 8000;
+
     private record Call(StepRequest request, Consumer<Message.Builder> reply) {}
 
     /** The calls that will share an entry. */
@@ -113,11 +116,19 @@ public final class StepService {
         Gathering gathering = new Gathering();
         byRange.put(range, gathering);
         long began = services.loop().nanos();
-        replicas.batcher.addGathered(() -> {
+        Runnable propose = () -> replicas.batcher.addGathered(() -> {
             passed(ServerStage.GROUND_QUEUE, began);
             byRange.remove(range, gathering);
             take(range, gathering.calls);
         });
+        Replica replica = replicas.get(range);
+        if (replica != null && replicas.loadEstimator.restNanos(replica) > 3 * 1000 * CROWD_PERIOD_MICROS) {
+            long waitMicros =
+                    CROWD_PERIOD_MICROS - Math.floorMod(services.clock().now(), CROWD_PERIOD_MICROS);
+            services.loop().schedule(1000 * waitMicros, propose);
+        } else {
+            propose.run();
+        }
         return gathering;
     }
 

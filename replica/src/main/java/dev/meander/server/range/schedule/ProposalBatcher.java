@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Says when a server's leaders propose their writes. This is the only place where a write waits for others to join it:
+ * Says when a server's leaders propose their writes. But for a crowd's, this is the only place where a write waits for others to join it:
  * messages leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
  *
  * <p>While writes overlap, leaders propose only at multiples of a period on the version clock, which all servers share.

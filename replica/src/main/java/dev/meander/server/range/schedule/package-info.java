@@ -10,7 +10,7 @@
  * beside the loop, and the loop waits for those threads ({@code ParallelApply}). Each thread works on one range at a
  * time.
  *
- * <p><b>Batching.</b> There is only one place where a write waits for others to join it ({@code ProposalBatcher}).
+ * <p><b>Batching.</b> But for a crowd's, there is only one place where a write waits for others to join it ({@code ProposalBatcher}).
  * While writes overlap, leaders propose only at multiples of 2 ms ({@code replication.pace-us}) on the version clock.
  * All servers share that clock, so a range logs one entry in each period. The period doubles, twice at most, while
  * entries take six periods or more. A lone writer never waits. Nor does the ground of a server with over two cores,
