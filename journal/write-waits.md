@@ -23,11 +23,19 @@ A million items in ranges of 17,000, which gives as many ranges as 6 million do.
 | Those, and threads apply from 1.5 KB each, not 24 | 198 | 8.4 / 28 | 0.24 |
 
 We expected most from ending [the pulse](pulse.md), since its two waits are 1.8 ms. That is all that it gave: the loops were three quarters busy, and each hop waits for a round. Dropping only the ground's wait gains as
-much for the least CPU. A server does so if it has over two cores and its entries take under three periods. That bound was not tuned. At 76,000 writes a second these loops were saturated, and no period from 2 to 8 ms helped.
+much for the least CPU. A server does so if it has four cores or more and its entries take under three periods. That bound was not tuned. At 76,000 writes a second these loops were saturated, and no period from 2 to 8 ms helped.
 
 (a) and (b) should each have saved a round for each sync, and showed nothing. They are in 7687dc1e.
 
-MIX
+The price shows in the peak mix, here at 30,000 operations a second for 20 s a row. CPU is of the loops, the disk's threads and the query threads, for each operation.
+
+| | CPU | Write p50 / p99, ms | Query p50 / p99, ms |
+|---|---|---|---|
+| As it was | 105 | 12.2 / 41 | 1.8 / 30 |
+| The ground does not wait | 109 | 11.3 / 39 | 1.9 / 45 |
+| And (c) | 111 | 10.7 / 38 | 1.8 / 44 |
+
+These servers had 2.3 cores each, and our first rule took anything over two for enough. Queries come first, so it is now four. **That queries lose nothing there is an expectation, and was not measured.**
 
 ## Answering a write before its request ends
 

@@ -28,6 +28,9 @@ public final class ProposalBatcher {
 
     private static final int MAX_STRETCH = 4;
 
+    /** One each for the loop and the log, and two for searches. */
+    private static final int AMPLE_CORES = 4;
+
     private final Median completion = new Median();
     private final Loop loop;
     private final VersionClock clock;
@@ -49,7 +52,7 @@ public final class ProposalBatcher {
     }
 
     public void setCores(double cores) {
-        hasSpareCores = cores > 2;
+        hasSpareCores = cores >= AMPLE_CORES;
     }
 
     /** Runs a task that proposes, in the next round or at the start of the next period. */

@@ -13,7 +13,7 @@
  * <p><b>Batching.</b> But for a crowd's, there is only one place where a write waits for others to join it ({@code ProposalBatcher}).
  * While writes overlap, leaders propose only at multiples of 2 ms ({@code replication.pace-us}) on the version clock.
  * All servers share that clock, so a range logs one entry in each period. The period doubles, twice at most, while
- * entries take six periods or more. A lone writer never waits. Nor does the ground of a server with over two cores,
+ * entries take six periods or more. A lone writer never waits. Nor does the ground of a server of four cores or more,
  * while entries take under three periods. Messages leave when the loop has no more work, and a sync starts when the last
  * one has ended.
  */
