@@ -63,6 +63,24 @@ That was the plan, and would save two pings in a batch. With early writes it is 
 clock has stood still. A's reply is older than the write, and would confirm B. Testimony must be asked for after the read was made, and the last read of a pass has no such request but the ping. A ping is also answered
 on arrival, ahead of any search, and servers of 0.4.0 understand it. The mutation `earlier-witness` guards the rule.
 
+## Result
+
+At 042f67d1, which also has a faster search and ZGC on the servers. One run each, of 15 s.
+
+| | p50 / p99, ms | Aim |
+|---|---|---|
+| `thin` | 0.50 / 3.2, at 143 µs in the client | p99 of 2.5: **missed**. Without large searches it was no better. |
+| `busy`, with a server killed about two thirds of the way through | 0.45 / 4.0, and no call failed. The median second's p99 was 2.9, and the worst 12. | 0.5 / 3 in calm |
+| `busy` at 200,000 to 360,000 | Overloaded, with reads waiting 14 to 15 ms in the servers' queues | 360,000 within 10 ms: **missed** |
+
+The host withheld the processors for 1,013 s during those five minutes of `busy`, against 5 s in a quiet run. Three earlier phases at 108,000 had medians of 2 to 3 ms and a p99 of 76 ms or more, and in two of them
+calls failed (22,295 and 461). We put that down to the host, but did not repeat them. So the calm figure and the highest rate are not established here.
+
+At 280,000, a client held to six threads took 27 µs and paused for 76 ms in all, against 36 µs and 479 ms with ten, though more of its calls failed. Each thread may have 1,024 reads at the servers. A bound for the whole client is the next thing to try.
+
+A freeze of 6 s and then a kill, at 24,000 a second on 10 cores of a busy shared machine, one run each: the whole run's p99 was 23 ms before and 8.0 after, and the worst second's 110 and 26. No call failed. The calm seconds differed by a
+like factor, so this shows no gain that is particular to failures. The worst second is still four to five times the median one.
+
 ## The price
 
 At moderate load a read has more wake-ups and system calls to itself. That is 36 to 58 µs in the client and 86 to 98 on the servers in `busy`, and 95 to 152 in the client in `thin`. We pay it, since those cores were idle and the
@@ -88,4 +106,4 @@ The aim was 18 µs at saturation, and it is **missed**. A profile at 22 µs on t
 Nothing there is large. A range does not learn when the departure that pairs with an arrival is done, so the server could rule out repeats only by the same hashing.
 
 The client allocated about 28 KB an operation, of which 15 are the answer's own bytes. Those stay, because an `Answer` has no `close` and may be kept for good. Pooled buffers would need such a call, with wrong items as the
-penalty for misuse. Not built. The bench's collector pauses for 5 ms about every 2 s, which is a quarter of the slowest 1%.
+penalty for misuse. Not built. The bench's collector pauses for 5 ms about every 2 s, which is 0.25% of the time.
