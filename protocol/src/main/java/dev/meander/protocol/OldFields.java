@@ -35,11 +35,13 @@ public final class OldFields {
                 && hasAlternatives(request.getQuery().getWhere());
     }
 
-    /** Marks the reply to such a search. */
+    /** Marks the reply to such a search, which is not the whole answer to what was asked. */
     static Message unfiltered(Message reply) {
         return reply.hasQueryReply()
                 ? reply.toBuilder()
-                        .setQueryReply(reply.getQueryReply().toBuilder().setUnfiltered(true))
+                        .setQueryReply(reply.getQueryReply().toBuilder()
+                                .setUnfiltered(true)
+                                .clearWhole())
                         .build()
                 : reply;
     }
