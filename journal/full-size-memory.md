@@ -121,4 +121,13 @@ Ground of eight times the memory, by `ITEMS=1000000 bench/measure cold` with hea
 | Later code, on G1 | 7.0 / 45; 1,841 | 2.7 / 22; 1,082 | 3.6 / 26; 865 | 7.5 / 47; 1,746 |
 | The same on ZGC | 11.5 / 72; 2,107 | 2.3 / 11; 1,078 | 2.6 / 16; 853 | 8.8 / 37; 2,016 |
 
-Slices cost no CPU. Their latencies were worse in that one pair, by less than this machine's noise in other pairs. The first column grew worse in the later code, and we have not found out whether that is the machine.
+Slices cost no CPU. Their latencies were worse in that one pair, which was not repeated.
+
+We first took the worse first column for noise. It was the lazier [sweeps](sweeps.md): a load now left its runs unswept, and each search had to read them all. So a server whose data
+does not fit sweeps as eagerly as before. That column alone, within ten minutes:
+
+| | Failed of 40,000 | p50 / p99, ms | CPU, µs |
+|---|---|---|---|
+| Before | 0 | 5.1 / 36 | 1,378 |
+| Lazy sweeps, the second run on G1 | 0; 6,139; 1,109 | 18 / 218; 75 / failed; 61 / failed | 1,994; 2,615; 2,778 |
+| Eager where memory is short, on ZGC | 0; 0 | 5.1 / 39; 5.3 / 42 | 1,548; 1,643 |

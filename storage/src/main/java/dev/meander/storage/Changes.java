@@ -66,6 +66,7 @@ public final class Changes {
     private int rows;
     private long bytes;
     private long liveBytes;
+    private boolean largerThanMemory;
     private long number;
 
     /** Of the checkpoint that will hold these changes, as the server counts them. */
@@ -167,6 +168,15 @@ public final class Changes {
      */
     public void estimateLive(long rows, long bytes) {
         liveBytes = bytes + rows * ROW_OVERHEAD_BYTES;
+    }
+
+    /** Says whether searches will have to read the runs, so that few of those should gather. */
+    public void setLargerThanMemory(boolean larger) {
+        largerThanMemory = larger;
+    }
+
+    boolean isLargerThanMemory() {
+        return largerThanMemory;
     }
 
     long liveBytes() {

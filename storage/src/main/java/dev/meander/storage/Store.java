@@ -56,6 +56,7 @@ final class Store {
     private SpanSet reportedDamage = new SpanSet();
     private long nextMergeNanos = System.nanoTime();
     private long nextThinningNanos = System.nanoTime();
+    private boolean largerThanMemory;
     private boolean makingRoom;
     private boolean scrubbing;
     private boolean counting;
@@ -107,6 +108,7 @@ final class Store {
     /** Atomic and durable. */
     void write(Changes changes, Checkpoint checkpoint) throws IOException {
         sweep.estimateLive(changes.liveBytes());
+        largerThanMemory = changes.isLargerThanMemory();
         NetChanges net = NetChanges.of(changes);
         Runs next = runs;
         if (net.touchesRows()) {
@@ -261,7 +263,8 @@ final class Store {
         if (makingRoom || System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        if (sweep.isDue(runs, space.fits(ROOMY_BYTES), System.nanoTime()) && space.fits(sweep.roomNeeded(runs))) {
+        if (sweep.isDue(runs, !largerThanMemory && space.fits(ROOMY_BYTES), System.nanoTime())
+                && space.fits(sweep.roomNeeded(runs))) {
             Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
             commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
             sweep.begun(System.nanoTime());

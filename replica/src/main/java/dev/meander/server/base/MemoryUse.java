@@ -7,4 +7,8 @@ package dev.meander.server.base;
  */
 public record MemoryUse(long usedBytes, long neededBytes, long limitBytes) {
     public static final MemoryUse UNKNOWN = new MemoryUse(0, 0, 0);
+
+    public boolean isShort() {
+        return neededBytes > limitBytes;
+    }
 }

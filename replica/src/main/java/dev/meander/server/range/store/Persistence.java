@@ -430,6 +430,7 @@ public final class Persistence implements ReplicaHost.Store {
             }
         }
         written.estimateLive(items, bytes + (items - names) * (nameBytes / Math.max(1, names)));
+        written.setLargerThanMemory(services.counters().memory.isShort());
     }
 
     private void saveNode() {
