@@ -31,6 +31,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Streaming](streaming.md) | Pages of 256 KiB, and a first reply needs only the incomplete notes (none at all was shown wrong). [Chosen ids](chosen-ids.md) replaced its 77-bit table of names. |
 | [Ids chosen to collide](chosen-ids.md) | A crafted pair of ids could silently drop an item. Names now get a keyed 128-bit SipHash, at 131 ns a name in a large answer, not 93, and a page may end inside a key. |
 | [Exact numbers and conditions](conditions.md) | Fields hold 64-bit whole numbers, and an unquoted value is read as each field's own type. |
+| [The nearest N by selection](nearest-selection.md) | Rows are gathered by an estimate and then selected: 122 µs for the nearest 1,000, not 213. The usual search gained an eighth, not the prototype's half. |
+| [What a search costs](search-cost.md) | Writing rows only once would save 0.1 µs and a flat layout 4%, so neither was built. |
 
 ## Writes
 
@@ -47,6 +49,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Timeouts and stamps](timeouts-and-stamps.md) | Timeouts follow the cluster's lease, versions may lead the clock by 0.8 s at most, and pending values are no longer written at every checkpoint. |
 | [A drop has one cut](one-cut.md) | A drop closes its layer while it runs, so it is one fact that `recover` can apply at any time. Writes of the layer wait. |
 | [Expiry that is never early](expiry.md) | Each home logs a clock for each voter's uptime, and an item goes when a majority have passed its deadline. It replaces the handling of leaps, and is no shorter. |
+| [A write's waits](write-waits.md) | The ground skips its pulse on large servers, and saved writes are answered early. Committing by two given disks was built and lost. The loop's profile is flat, and every target was missed. |
+| [The change feed](change-feed.md) | A cursor is one time of the causal clock, and the history is a capped file on each server that no split or move copies. |
 
 ## Overload and failing servers
 
@@ -71,6 +75,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
+| [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 
 ## Storage and memory
 
@@ -83,8 +88,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. [Cold ground](cold-ground.md) replaced that. |
 | [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
-| [The garbage collector](collector.md) | Shenandoah on machines of one or two cores, with pauses of at most 10 ms where G1's reached 113. G1 elsewhere, since Shenandoah takes the whole heap. |
+| [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. Machines of one or two cores use Shenandoah, and small heaps G1. |
 | [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |
+| [Fifteen million copies in 8 GB](full-size-memory.md) | UUIDs take 16 bytes, ranges get all that the heap can spare, and memory is freed in slices. |
 
 ## Damage and recovery
 
@@ -108,6 +114,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
 | [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |
+| [Bulk inserts](bulk-inserts.md) | An import's rows stay packed through the log, and are paced by the loop's lateness. Staged runs were weighed, not built. A million a second was missed. |
 
 ## Placement, surges and scale
 
@@ -122,6 +129,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A thousand simulated servers](simulated-scale.md) | The control leader stays under half a core, mostly by measuring better, with a quarter of the messages. A layout by tree takes 37 s, not 70; [slow control](slow-control.md) has later times. |
 | [On separate machines](scale.md) | 400 servers held 380,000 operations a second for five minutes with no failure, at a query p99 of 26 ms. The layout at 1,000 failed. |
 | [Repair and room](repair-and-room.md) | A disk has four states. One that is short of room takes no replica, and one that stays full hands its own over. |
+| [A map of 37,000 ranges](large-map.md) | The map keeps counts and is shared between threads. A first query waits only for its own routes. |
+| [Costs that grew with the cluster](growth-costs.md) | Report replies replace probes, and 400 simulated servers lose a zone with no failed call. It lists what still grows. |
 
 ## Running a cluster
 
