@@ -337,13 +337,17 @@ abstract sealed class Columns extends Node permits Block {
 
     /** Changes the packing if it cannot express the row. */
     private void suit(byte[] row) {
-        if (size > 0 && Packs.suits(data, packingAt(), row) && (savedBytes == 0 || Unpacked.hasUuid(row, 0))) {
+        if (size > 0 && Packs.suits(data, packingAt(), row) && (savedBytes == 0 || hasUuidInTail(row))) {
             return;
         }
         Unpacked own = new Unpacked(size, allIdBytes()).add(this, 0, size);
         Packer packer = size == 0 ? new Packer(row, 0) : own.packer();
         packer.include(row, 0);
         pack(own, packer, Unpacked.hasUuid(row, 0) && own.allHaveUuids(), valueBytes(end));
+    }
+
+    private boolean hasUuidInTail(byte[] row) {
+        return Rows.idBytes(row, 0) - prefixBytes >= Uuids.TEXT_BYTES && Unpacked.hasUuid(row, 0);
     }
 
     /** Writes every column anew but the values, for which it leaves this much room. */

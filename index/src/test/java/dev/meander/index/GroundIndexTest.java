@@ -14,10 +14,13 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GroundIndexTest {
@@ -101,6 +104,44 @@ class GroundIndexTest {
         }
         GroundIndex index = ranges.at(Key.FIRST);
         assertThat(index.memoryBytes() / index.count()).isLessThanOrEqualTo(100 + 16 + 32);
+    }
+
+    @Test
+    void aUuidMayBeginWithinThePrefixOfItsNeighbours() {
+        String uuid = "0b9e4a1c-52f7-4d3e-9a60-7c1d2e3f4a5b";
+        Ranges ranges = new Ranges();
+        List<Item> items = Stream.of("fleet10", "fleet100", "fleet1")
+                .map(fleet -> Item.of("l", fleet + uuid, 0.5, 8, 1, 10))
+                .toList();
+        items.forEach(ranges::put);
+        items.forEach(
+                item -> assertArrayEquals(item.row(), ranges.at(item.key()).get(item.cell(), item.name())));
+    }
+
+    @Test
+    void idsThatAreNearlyOneUuidStayApart() {
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++) {
+            Ranges ranges = new Ranges();
+            Map<ItemName, Item> items = new HashMap<>();
+            for (int version = 1; version <= 80; version++) {
+                StringBuilder id =
+                        new StringBuilder("a".repeat(random.nextInt(12)) + "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa");
+                String characters = random.nextInt(20) == 0 ? "AF/:`g-\u00e1" : "09af";
+                id.setCharAt(random.nextInt(id.length()), characters.charAt(random.nextInt(characters.length())));
+                Item item = Item.of("l", id.toString(), random.nextInt(3), 8, version, 10);
+                ranges.put(item);
+                items.put(item.name(), item);
+                switch (random.nextInt(20)) {
+                    case 0 -> ranges.split(item.key());
+                    case 1 -> ranges.merge(item.key());
+                    default -> {}
+                }
+            }
+            items.values()
+                    .forEach(item ->
+                            assertArrayEquals(item.row(), ranges.at(item.key()).get(item.cell(), item.name())));
+        }
     }
 
     @Test
