@@ -21,7 +21,6 @@ import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,7 +137,7 @@ class StreamTest {
                         cluster,
                         List.of("n:1"),
                         new SharedMap(),
-                        new Stamps(cluster.loop, new AtomicLong())),
+                        new Stamps(cluster.loop, new Stamps.Shared())),
                 ClientOptions.of("n:1"),
                 new Scope.Group(new Usage()),
                 Long.MAX_VALUE,

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.sim.cluster.Machine;
@@ -61,6 +62,60 @@ class VersionClockScenarioTest {
         inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
 
         assertThat(get(stage)).as("the dropped item").isEmpty();
+    }
+
+    @Test
+    void aWriteInDoubtDoesNotUndoItsClientsLaterLoad() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        WriteCopy inDoubt = restartUnderAWrite(stage, _ -> {});
+        long loaded = loadNow(stage, Edit.put(bike(0), stage.town.place())).version();
+        inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
+
+        assertThat(get(stage).orElseThrow().version()).isEqualTo(loaded);
+    }
+
+    @Test
+    void loadsArePackedAgainOnceTheWriteInDoubtIsStale() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        restartUnderAWrite(stage, _ -> {});
+        await(stage, stage.client.client.delete(bike(0).layer(), bike(0).id()));
+        stage.world.runFor(60 * SECONDS);
+
+        assertThat(loadNow(stage, Edit.put(bike(0), stage.town.place())).saved())
+                .isTrue();
+        assertThat(stage.cluster.total("items_inserted_in_bulk")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadInDoubtDoesNotOutliveItsClientsDelete(boolean clockWentBack) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        WriteCopy inDoubt = restartUnderAWrite(stage, clockWentBack ? snapshots(stage) : _ -> {}, true);
+        await(stage, stage.client.client.delete(bike(0).layer(), bike(0).id()));
+        stage.world.runFor(clockWentBack ? 60 * SECONDS : 0);
+        inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
+
+        assertThat(get(stage)).as("the deleted item").isEmpty();
+    }
+
+    @Test
+    void aDropIsRefusedUntilTheClockHasReachedItsClientsLoadInDoubt() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        WriteCopy inDoubt = restartUnderAWrite(stage, snapshots(stage), true);
+        var early = stage.client.client.dropLayer(bike(0).layer());
+        stage.world.runFor(60 * SECONDS);
+        if (early.isCompletedExceptionally()) {
+            assertThat(await(stage, stage.client.client.dropLayer(bike(0).layer())))
+                    .isOne();
+        }
+        inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
+
+        assertThat(get(stage)).as("the dropped item").isEmpty();
+        assertThat(early.exceptionNow()).hasMessageContaining("clock has gone back");
     }
 
     @Test
@@ -173,21 +228,28 @@ class VersionClockScenarioTest {
         return machine -> machine.restore(copies.get(machine));
     }
 
-    /** The last version is 50 s old by then, and the wall clocks are further behind. Gives the write in doubt. */
+    private static Outcome loadNow(Stage stage, Edit put) {
+        CompletableFuture<List<Outcome>> outcomes = new CompletableFuture<>();
+        stage.client.load(List.of(put), outcomes::complete);
+        return await(stage, outcomes).getFirst();
+    }
+
     private static WriteCopy restartUnderAWrite(Stage stage, Consumer<Machine> whileDown) {
+        return restartUnderAWrite(stage, whileDown, false);
+    }
+
+    /** The last version is 50 s old by then, and the wall clocks are further behind. Gives the write in doubt. */
+    private static WriteCopy restartUnderAWrite(Stage stage, Consumer<Machine> whileDown, boolean packed) {
         stage.world.runFor(50 * SECONDS);
         // A client sends a write only to a server that it has just heard from.
         var _ = stage.client.client.get(bike(0).layer(), bike(0).id());
         stage.world.runFor(5 * MILLIS);
         stage.cluster.machines.forEach(Machine::pause);
-        WriteCopy inDoubt = new WriteCopy(
-                stage,
-                stage.client,
-                () -> assertThat(stage.client
-                                .writeNow(Edit.put(bike(0), stage.town.place()))
-                                .error()
-                                .code())
-                        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+        WriteCopy inDoubt = new WriteCopy(stage, stage.client, () -> {
+            Edit put = Edit.put(bike(0), stage.town.place());
+            Outcome outcome = packed ? loadNow(stage, put) : stage.client.writeNow(put);
+            assertThat(outcome.error().code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        });
 
         for (Machine machine : stage.cluster.machines) {
             machine.stop(true);

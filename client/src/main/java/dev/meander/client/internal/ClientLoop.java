@@ -72,7 +72,7 @@ public final class ClientLoop {
         this.onLoop = onLoop;
         this.options = options;
         this.lasting = new Fuse(loop, this::broke);
-        this.stamps = new Stamps(loop, usage.highestDoubt);
+        this.stamps = new Stamps(loop, usage.doubts);
         this.session = new Session(new Fuse(loop, this::broke), network, options, usage, stamps);
         this.readIntake = new Intake(
                 lasting,

@@ -82,6 +82,7 @@ final class Insert {
                         .setItems(UnsafeByteOperations.unsafeWrap(packed.array()))
                         .setId(scope.cluster.loop.random().nextLong())
                         .setStamp(stamp)
+                        .setDoubt(scope.cluster.peers.stamps.highestWriteDoubt())
                         .setRestore(first.version)
                         .setHomeEpoch(
                                 home == null ? 0 : Ids.epochOf(home.range().getGeneration())),
@@ -104,7 +105,7 @@ final class Insert {
             } else if (mayHaveTakenEffect()) {
                 scope.fail(Errors.of(reply.getFailure()));
             } else {
-                // The home wants ordinary writes: the items exist, or the stamp or epoch does not suit it.
+                // The home wants ordinary writes: the items exist, or a stamp or the epoch does not suit it.
                 done.run();
             }
         });

@@ -31,7 +31,7 @@ final class Outranking {
         CompletableFuture<List<ItemName>> names = new CompletableFuture<>();
         writer.visit(names::completeExceptionally, () -> {
             var stamps = writer.cluster().peers.stamps;
-            if (stamps.listsAllDoubts()) {
+            if (stamps.listsAllDoubts() && stamps.highestInsertDoubt() <= stamp) {
                 names.complete(stamps.doubtsAbove(stamp, layer));
             } else {
                 names.completeExceptionally(

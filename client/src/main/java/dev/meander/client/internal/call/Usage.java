@@ -2,6 +2,7 @@ package dev.meander.client.internal.call;
 
 import dev.meander.client.ClientStage;
 import dev.meander.client.internal.routing.SharedMap;
+import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
@@ -20,8 +21,7 @@ public final class Usage {
 
     public volatile @Nullable Path scratchFolder;
 
-    /** No write that has ended in doubt has a higher stamp. */
-    public final AtomicLong highestDoubt = new AtomicLong();
+    public final Stamps.Shared doubts = new Stamps.Shared();
 
     /** Rises whenever the callers may have given up the changes that are in progress. */
     public volatile IntSupplier pauses = () -> TransitLimits.UNWATCHED;

@@ -24,8 +24,18 @@ public final class Stamps {
 
     private record Doubt(long client, long stamp, long nanos) {}
 
+    /** What all threads of a client know of its calls that have ended in doubt. */
+    public static final class Shared {
+        private final AtomicLong highestWrite = new AtomicLong();
+
+        /** Bulk inserts have too many items to list, so each counts as a write of any item, until it has left the network. */
+        private final AtomicLong highestInsert = new AtomicLong();
+
+        private volatile long insertUntilNanos = Long.MIN_VALUE;
+    }
+
     private final Loop loop;
-    private final AtomicLong highestDoubt;
+    private final Shared shared;
 
     /** Oldest first. */
     private final Map<ItemName, Doubt> doubts = new LinkedHashMap<>();
@@ -36,15 +46,25 @@ public final class Stamps {
     /** Until then the id stays, for the sake of writes in doubt that are not on the list. */
     private long keptUntilNanos = Long.MIN_VALUE;
 
-    /** {@code highestDoubt} is shared by the client's threads. */
-    public Stamps(Loop loop, AtomicLong highestDoubt) {
+    public Stamps(Loop loop, Shared shared) {
         this.loop = loop;
-        this.highestDoubt = highestDoubt;
+        this.shared = shared;
     }
 
     /** No write of any of the client's threads that has ended in doubt has a higher stamp. */
     public long highestDoubt() {
-        return highestDoubt.get();
+        return Math.max(highestWriteDoubt(), highestInsertDoubt());
+    }
+
+    /** Likewise, of ordinary writes alone. 0 if there is none. */
+    public long highestWriteDoubt() {
+        return shared.highestWrite.get();
+    }
+
+    /** Likewise, of the bulk inserts that may be in the network. */
+    public long highestInsertDoubt() {
+        long stamp = shared.highestInsert.get();
+        return stamp != 0 && loop.nanos() < shared.insertUntilNanos ? stamp : 0;
     }
 
     /** The id that goes with the item's next stamp. */
@@ -57,8 +77,11 @@ public final class Stamps {
     }
 
     /** Whether to tell that the item's next stamp may have to exceed that of a write in doubt, whatever the servers' clock says. */
-    public boolean outranksDoubt(ItemName name) {
-        return !listsAllDoubts() || (!doubts.isEmpty() && doubts.containsKey(name));
+    public boolean outranksDoubt(ItemName name, Peer server) {
+        long insert = highestInsertDoubt();
+        return !listsAllDoubts()
+                || (!doubts.isEmpty() && doubts.containsKey(name))
+                || (insert != 0 && insert >= clockOf(server));
     }
 
     /** False while a write in doubt that is not on the list may be in the network. */
@@ -78,11 +101,12 @@ public final class Stamps {
     /** For a write to a server that has been heard lately. */
     public long next(ItemName name, Peer server) {
         Doubt doubt = doubts.isEmpty() ? null : doubts.get(name);
+        long least = Math.max(clockOf(server), highestInsertDoubt() + 1);
         if (doubt == null) {
-            last = Math.max(last + 1, clockOf(server));
+            last = Math.max(last + 1, least);
             return last;
         }
-        long stamp = Math.max(doubt.stamp + 1, clockOf(server));
+        long stamp = Math.max(doubt.stamp + 1, least);
         if (doubt.client == client) {
             stamp = Math.max(stamp, last + 1);
             last = stamp;
@@ -100,7 +124,7 @@ public final class Stamps {
 
     /** A write has ended, and may yet take effect. */
     public void doubted(ItemName name, long itsClient, long stamp) {
-        doubted(stamp);
+        shared.highestWrite.accumulateAndGet(stamp, Math::max);
         doubts.remove(name);
         doubts.put(name, new Doubt(itsClient, stamp, loop.nanos()));
         if (doubts.size() > MAX_DOUBTS) {
@@ -110,14 +134,15 @@ public final class Stamps {
         }
     }
 
-    /** Likewise of a bulk insert. It changes no item that has been written since, so only a drop must outdate it. */
+    /** Likewise of a bulk insert. It skips an item for as long as that has the receipt of a higher stamp. */
     public void doubted(long stamp) {
-        highestDoubt.accumulateAndGet(stamp, Math::max);
+        shared.insertUntilNanos = loop.nanos() + IN_NETWORK_NANOS;
+        shared.highestInsert.accumulateAndGet(stamp, Math::max);
     }
 
     /** Writes of unknown items have ended, and may yet take effect. */
     public void doubtAll() {
-        highestDoubt.accumulateAndGet(last, Math::max);
+        shared.highestWrite.accumulateAndGet(last, Math::max);
         keptUntilNanos = loop.nanos() + IN_NETWORK_NANOS;
     }
 

@@ -175,6 +175,10 @@ public final class InsertService {
         }
     }
 
+    private static boolean mayBeUndone(InsertRequest request, HomeLeader home) {
+        return request.getDoubt() != 0 && request.getDoubt() >= home.state.forgotten();
+    }
+
     private void begin(NewItems items, Consumer<Message.Builder> reply) {
         Key key = Wire.key(items.request.getHome());
         Replica home = replicas.owning(key);
@@ -185,10 +189,11 @@ public final class InsertService {
             Failure stale =
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));
-        } else if (leader.state.wouldSkip(items.request.getId(), items.sample())) {
-            // It is not worth logging. It has waited for its turn, which paces the single writes that follow.
+        } else if (mayBeUndone(items.request, leader)
+                || leader.state.wouldSkip(items.request.getId(), items.sample())) {
+            // It is not logged. It has waited for its turn, which paces the single writes that follow.
             skipped += items.size();
-            reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist"));
+            reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));
         } else {
             new BulkInsert(leader, items, reply).begin();
         }
