@@ -85,8 +85,10 @@ class FoundingScenarioTest extends Servers {
         assertThat(restarted.refusal).isEmpty();
     }
 
-    @Test
-    void aFounderHearsEveryAddressOfAName() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFounderHearsEveryAddressOfAName(boolean shuffled) {
+        shufflesNames = shuffled;
         List<Started> ours = cluster("a", 3);
         ours.forEach(Started::stop);
         List<String> name = nameFor("a1", "a0", "a2");

@@ -118,7 +118,9 @@ abstract class Servers {
             @Override
             public void resolve(String address, Consumer<List<String>> then) {
                 List<String> all = new ArrayList<>(names.getOrDefault(address, List.of(address)));
-                Collections.shuffle(all, new Random(world.now()));
+                if (shufflesNames) {
+                    Collections.shuffle(all, new Random(world.now()));
+                }
                 then.accept(all);
             }
 
@@ -128,6 +130,9 @@ abstract class Servers {
             }
         };
     }
+
+    /** Otherwise a name's addresses always come in the order given. */
+    boolean shufflesNames = true;
 
     List<String> nameFor(String... machines) {
         names.put(

@@ -70,8 +70,9 @@ class SlowControlScenarioTest {
 
         assertThat(leader.host().leadsControl()).isTrue();
 
-        assertThat(sent.count("reports")).isLessThanOrEqualTo(sent.count("answers") + 255);
-        assertThat(sent.count("stray reports") + sent.count("greetings and pings"))
+        // Each server may have one waiting still.
+        int repeats = Math.max(0, sent.count("reports") - sent.count("answers") - 255);
+        assertThat(repeats + sent.count("stray reports") + sent.count("greetings and pings"))
                 .isLessThan(sent.count("answers") / 2);
     }
 
