@@ -36,7 +36,7 @@ A restart disturbs the server's own peers, whose number differs from server to s
 
 ## 400 servers and 37,000 ranges
 
-`sim/simulate scale 400 31000 10` takes 40 minutes and a heap of 15 GB, of which gossip is half. This is one run on a crowded machine, stopped before its check of the history and its barrier. From "under load" on there were 800 moves and 800 searches a second, and none failed.
+`sim/simulate scale 400 31000 10` takes 40 minutes and a heap of 15 GB, of which gossip is half. This is one run on a crowded machine, stopped before its barrier and its check of the history, so its answers were not checked. From "under load" on there were 800 moves and 800 searches a second, and none failed.
 The leader's cores include the planner's thread, which is 63% of the control work.
 
 | Phase | Seconds | Leader's cores | Its longest task, ms | The map's gossip for each running server, kB/s | Messages of pair reports a second, in all |
@@ -54,6 +54,15 @@ The leader's cores include the planner's thread, which is 63% of the control wor
 Thirty of those 42 s are the wait before a repair. A copy costs one read of 400 ms and few bytes. By calculation 3 GB from four senders at 64 MB/s take about as long.
 
 One wrong guess cost a while: a repair seemed to hang for good with 24 moves under way. The preset homes had been given readers, which no real home has.
+
+## A thousand servers
+
+`sim/simulate scale 1000 5000 10`, one run, stopped after the zone's loss. The servers formed in 14 s, served 8 s after a restart of all, and took 20,000 items into 8,469 ranges. With 2,000 moves and 2,000 searches a second, one server restarted and then
+a zone was without power for 20 s. No call failed, and each search found the item that it was aimed at. The control leader used 0.3 of a core.
+
+A tenth of the writes still probed, since a report interval of 2 s leaves the word slightly too old at its end. With the zone down, each live recorder had about 2,000 messages of pair reports a second.
+
+`sim/simulate layout 135 675000000 2` has as many items for each server as the full size. It made 13,044 ranges in 14 s and 5,525 moves, with the fullest server at 1.18 times the mean. The layout of two billion on 400 was not simulated.
 
 ## What still grows
 
