@@ -21,6 +21,9 @@ final class NearestRows implements Results {
 
     private final Scope scope;
     private final int limit;
+    /** If not, they send all in the area, and the bookmark's ties too. */
+    private final boolean serversCut;
+
     private final @Nullable Bookmark after;
     private final Vicinity widest;
     private Vicinity area;
@@ -48,6 +51,7 @@ final class NearestRows implements Results {
         this.widest = search.vicinity();
         this.area = widest;
         this.limit = limit;
+        this.serversCut = search.limit == limit;
     }
 
     @Override
@@ -79,8 +83,8 @@ final class NearestRows implements Results {
 
     @Override
     public void addWhole(List<Chunk> chunks, boolean mayRepeat) {
-        if (mayRepeat) {
-            add(chunks, true, true);
+        if (mayRepeat || !serversCut) {
+            add(chunks, mayRepeat, true);
         } else {
             whole = chunks;
             scope.holdInAll(Chunk.memory(chunks) + (long) Row.BYTES * Chunk.count(chunks));

@@ -11,7 +11,7 @@ interface Results {
     /** {@code mayRepeat}: a name may be in these rows twice. {@code alone}: no other rows have come or will. */
     void add(List<Chunk> chunks, boolean mayRepeat, boolean alone);
 
-    /** These rows are all of the answer, and no more than its limit. */
+    /** These rows are all of the answer to the request, and no more than any limit that it had. */
     default void addWhole(List<Chunk> chunks, boolean mayRepeat) {
         add(chunks, mayRepeat, true);
     }
