@@ -22,4 +22,9 @@ public record Explain(
         List<Span> covering,
         int requests,
         int hedges,
-        int chases) {}
+        int chases) {
+    /** Without witnesses. Programs that were built against 0.4.0 have only this one. */
+    public Explain(List<Long> ranges, List<String> servers, List<Span> covering, int requests, int hedges, int chases) {
+        this(ranges, servers, List.of(), covering, requests, hedges, chases);
+    }
+}
