@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several servers stop under a load of writes, and some stay dead. Every range keeps a majority, which must serve unaided. */
 class OutageScenarioTest {
@@ -80,23 +81,70 @@ class OutageScenarioTest {
         assertServesWithout(List.of(zone(2).get(1)));
     }
 
-    /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
+    /** The layout says who may wait. Whether such a server does wait depends on what was under way. */
     @ParameterizedTest
-    @CsvSource({"1, 3, true", "2, 5, false", "3, 8, true", "4, 9, true"})
-    void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int dead, boolean needsVouch) {
+    @CsvSource({"1, 3", "3, 8", "4, 9"})
+    void serversLosePowerThreeAtATimeAndOneStaysDead(long seed, int number) {
         start(seed, 12);
+        Machine dead = stage.cluster.machines.get(number);
+        List<List<Machine>> layout = stage.cluster.ranges(Span.ALL).stream()
+                .map(stage.cluster::holders)
+                .toList();
         Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
-        if (needsVouch) {
-            writing = false;
-            stage.cluster.machines.stream()
-                    .filter(machine -> machine != stage.cluster.machines.get(dead))
-                    .forEach(Machine::start);
-            stage.world.runFor(10 * SECONDS);
-            assertThat(stage.cluster.running())
-                    .anyMatch(machine -> !machine.host().confirmed());
+        List<Machine> waiting = waitingAfterAStartWithout(dead);
+        assertThat(waiting).allMatch(server -> mayWait(server, dead, layout));
+        if (!waiting.isEmpty()) {
             Vouches.giveToAll(stage.cluster);
         }
-        assertServesWithout(List.of(stage.cluster.machines.get(dead)));
+        assertServesWithout(List.of(dead));
+    }
+
+    @Test
+    void serversThatLosePowerThreeAtATimeMayNeedNoVouch() {
+        start(2, 12);
+        Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
+        assertServesWithout(List.of(stage.cluster.machines.get(5)));
+    }
+
+    /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3})
+    void twoReplicasWaitForTheThirdIfTheThreeLostPowerLongBeforeTheRest(long seed) {
+        start(seed, 12);
+        List<Machine> holders = stage.cluster.ranges(Span.GROUND).stream()
+                .map(stage.cluster::holders)
+                .filter(all -> all.size() == 3)
+                .findFirst()
+                .orElseThrow();
+        losePower(holders, 10_000);
+        losePower(stage.cluster.running(), 1500);
+        assertThat(waitingAfterAStartWithout(holders.getFirst())).containsAll(holders.subList(1, 3));
+        Vouches.giveToAll(stage.cluster);
+        assertServesWithout(holders.subList(0, 1));
+    }
+
+    private List<Machine> waitingAfterAStartWithout(Machine dead) {
+        writing = false;
+        stage.cluster.machines.stream().filter(machine -> machine != dead).forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        return stage.cluster.running().stream()
+                .filter(machine -> !machine.host().confirmed())
+                .toList();
+    }
+
+    /** By "When a server waits" in docs/guarantees.md. Servers that are one turn apart have stopped together. */
+    private boolean mayWait(Machine server, Machine dead, List<List<Machine>> layout) {
+        List<List<Machine>> own =
+                layout.stream().filter(holders -> holders.contains(server)).toList();
+        boolean last = own.stream().flatMap(List::stream).allMatch(peer -> turn(peer) <= turn(server));
+        boolean thirdHadStopped = own.stream()
+                .filter(holders -> holders.contains(dead))
+                .anyMatch(holders -> holders.stream().allMatch(peer -> turn(peer) <= turn(server) + 1));
+        return (last || Math.abs(turn(server) - turn(dead)) <= 1) && thirdHadStopped;
+    }
+
+    private int turn(Machine machine) {
+        return stage.cluster.machines.indexOf(machine) / 3;
     }
 
     @ParameterizedTest
