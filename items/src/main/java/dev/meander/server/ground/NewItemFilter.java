@@ -30,7 +30,7 @@ final class NewItemFilter {
         taken = null;
     }
 
-    /** For a step that is taken in the usual way. It may end an item's life, and the name may then be new again. */
+    /** For a step that is taken in the usual way. It ends an import, so the memory of that one's steps is freed. */
     void saw(Change step) {
         if (taken != null) {
             shrink();

@@ -64,6 +64,19 @@ class NewItemFilterTest {
     }
 
     @Test
+    void anOrdinaryStepFreesAnImportsMemoryAndLetsNoCopyOfItsStepsIn() {
+        NewItemFilter filter = new NewItemFilter();
+        filter.reset(0);
+        Change imported = arrival(9, true).getSteps().getSteps(0);
+        assertThat(filter.take(BIKE, imported)).isTrue();
+
+        filter.saw(arrival(5, false).getSteps().getSteps(0));
+
+        assertThat(filter.memoryBytes()).isZero();
+        assertThat(filter.admits(imported)).isFalse();
+    }
+
+    @Test
     void aLateCopyCannotOverwriteALaterChangeAlsoAfterASplit() {
         ground.loader().install();
         ground.apply(arrival(5, true), new Changes());
