@@ -165,7 +165,8 @@ final class NodeHost implements Host {
 
     @Override
     public DiskState diskState() {
-        DiskState.Builder state = replicas.rollback.state().toBuilder().setLostWrites(lostWrites);
+        DiskState.Builder state = replicas.rollback.state().toBuilder();
+        state.setLostWrites(lostWrites || state.getLostWrites());
         replicas.all().stream().filter(Replica::isQuarantined).forEach(replica -> state.addQuarantined(replica.id()));
         replicas.all().stream().filter(replicas.admin()::isSealed).forEach(replica -> state.addSealed(replica.id()));
         return state.build();

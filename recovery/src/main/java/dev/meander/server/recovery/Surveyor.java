@@ -190,7 +190,7 @@ final class Surveyor {
             CopySource copySource = CopySource.of(setAside, folder, saved);
             long cluster = saved.node().getCluster();
             survey.addSetAside(saved.node().getNode());
-            if (saved.node().getOutdated() && !contents.lostWrites()) {
+            if (saved.node().getOutdated() && !saved.node().getCutTail() && !contents.lostWrites()) {
                 survey.addRestoredFolders(folder);
             }
             for (ReplicaRecord record : saved.replicas()) {

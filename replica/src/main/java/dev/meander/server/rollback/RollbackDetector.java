@@ -146,6 +146,9 @@ public final class RollbackDetector {
     /** In this start, even if it has been proved outdated since. */
     private boolean wasConfirmed;
 
+    /** The log's end has been cut for damage, and the disk is not known to lack more than that. */
+    private boolean cutTail;
+
     private long patienceEndNanos;
     private boolean patient = true;
     private boolean changed;
@@ -187,6 +190,7 @@ public final class RollbackDetector {
         this.beatAtBoot = history.getBeat();
         this.syncedBeat = beatAtBoot;
         this.syncsAtBeat = syncsAtBoot;
+        this.cutTail = saved.getCutTail() && saved.getCluster() != 0;
         this.verdict =
                 saved.getOutdated() ? Verdict.OUTDATED : saved.getCluster() == 0 ? Verdict.CONFIRMED : Verdict.WAITING;
     }
@@ -340,7 +344,10 @@ public final class RollbackDetector {
     }
 
     public DiskState state() {
-        DiskState.Builder state = DiskState.newBuilder().setVerdict(verdict).setAwaitsRoom(owner.awaitsRoom());
+        DiskState.Builder state = DiskState.newBuilder()
+                .setVerdict(verdict)
+                .setAwaitsRoom(owner.awaitsRoom())
+                .setLostWrites(cutTail && verdict == Verdict.OUTDATED);
         return (verdict == Verdict.WAITING && !patient
                         ? state.addAllAwaited(unheard)
                                 .setAmongOldCopies(amongOldCopies)
@@ -449,7 +456,9 @@ public final class RollbackDetector {
             owner.batchTo(from, true).setForkedBoot(batch.getBoot());
             return false;
         } else {
-            provedOldBy(from);
+            provedOldBy(
+                    from,
+                    Math.max(batch.getSeenSyncs(), batch.getSaidOfReceiver().getSyncs()));
         }
         // An outdated peer's word counts too, since it has said all that it ever will.
         if (batch.getTestimony().getBoot() == boot) {
@@ -459,8 +468,9 @@ public final class RollbackDetector {
             } else {
                 testimonies.put(from, batch.getTestimony());
             }
-            if (verdict == Verdict.WAITING && Answers.reportedSyncs(self, batch.getTestimony()) > syncsAtBoot) {
-                provedOldBy(from);
+            long reported = Answers.reportedSyncs(self, batch.getTestimony());
+            if (verdict == Verdict.WAITING && reported > syncsAtBoot) {
+                provedOldBy(from, reported);
             }
             if (batch.getUnconfirmed()) {
                 starting.add(from);
@@ -526,7 +536,12 @@ public final class RollbackDetector {
         }
     }
 
-    private void provedOldBy(long node) {
+    private void provedOldBy(long node, long seenSyncs) {
+        // A restored copy may have a torn end too, and only one batch is sure to fit in what was cut.
+        if (cutTail && seenSyncs > syncsAtBoot + 1) {
+            cutTail = false;
+            changed = true;
+        }
         if (verdict != Verdict.OUTDATED) {
             verdict = Verdict.OUTDATED;
             changed = true;
@@ -654,6 +669,7 @@ public final class RollbackDetector {
             }
             verdict = Verdict.CONFIRMED;
             wasConfirmed = true;
+            cutTail = false;
             for (long node : unheard) {
                 absentVoters.begin(node, syncsAtBoot);
                 gracePeriod.waited(node, nowNanos);
@@ -803,7 +819,10 @@ public final class RollbackDetector {
         progress.keySet().removeIf(gone::test);
         recordersOf.keySet().removeIf(gone::test);
         record.addAllHearsay(hearsay.without(gone)).addAllPairReports(records.without(gone));
-        record.setHistory(history).setOutdated(verdict == Verdict.OUTDATED).addAllSightings(sightings.without(gone));
+        record.setHistory(history)
+                .setOutdated(verdict == Verdict.OUTDATED)
+                .setCutTail(cutTail)
+                .addAllSightings(sightings.without(gone));
     }
 
     private final class ReporterOwner implements PairReporter.Owner {

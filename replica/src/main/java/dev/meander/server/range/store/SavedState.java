@@ -128,6 +128,7 @@ public record SavedState(
                 .addAllHearsay(hearsay)
                 .addAllPairReports(pairReports)
                 .setOutdated(node.getOutdated() || recovered.lostWrites())
+                .setCutTail(node.getCutTail() || (recovered.doubtfulTail() && !node.getOutdated()))
                 .build();
         return new SavedState(node, servers, replicas, removed, marked, pendingRecords, remnants, feedHistory);
     }
