@@ -16,7 +16,9 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Protocol;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.SimLoop;
+import dev.meander.sim.world.World;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,23 @@ class Version2FieldsScenarioTest {
             assertThat(write(met).error()).isNull();
         }
         assertThat(checks).isNotEmpty().noneMatch(OldFields::hasAlternatives);
+    }
+
+    /** At no moment has it existed without meeting the condition. */
+    @Test
+    void anItemThatIsDeletedBeforeItIsReadIsNoConflict() {
+        assertThat(write(PUT.fields(Map.of("user", "12345"))).error()).isNull();
+        SimClient slow = stage.cluster.addClient(options -> options);
+        stage.cluster.network.lag(slow.computer, 100 * World.MILLIS);
+        List<Message> replies = new ArrayList<>();
+        stage.cluster.network.tap((_, _, message) -> replies.add(message));
+        CompletableFuture<List<Outcome>> patch = slow.client.batch(List.of(PATCH.where("user=12345")));
+        stage.cluster.await("the conflict", 11, () -> replies.stream().anyMatch(Message::hasWriteReply));
+
+        assertThat(write(Write.delete("bikes", "a")).error()).isNull();
+
+        stage.cluster.await("the patch", 11, patch::isDone);
+        assertThat(patch.join().getFirst().error()).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
     }
 
     /** As from a client that has heard of the upgrade before the home has. Ground of 0.4.0 could not read them. */

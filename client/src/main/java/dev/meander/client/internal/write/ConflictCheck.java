@@ -42,10 +42,17 @@ record ConflictCheck(Cluster cluster, ClientOptions options, Scope.Group reads) 
                                 pending.tour = null;
                                 resend.run();
                             } else {
-                                refuse.accept(conflict);
+                                refuse.accept(
+                                        found.isEmpty() && pending.write.needsItem()
+                                                ? notFound(pending.write)
+                                                : conflict);
                             }
                         }))
                 .resume();
+    }
+
+    static MeanderException notFound(WriteSpec write) {
+        return Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + write.name);
     }
 
     void close() {

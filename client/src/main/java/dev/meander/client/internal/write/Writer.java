@@ -354,7 +354,7 @@ public final class Writer implements Lanes.Owner {
     private void conflicted(PendingWrite pending, WriteResult result) {
         Consumer<MeanderException> refuse = error -> order.finish(pending, new Outcome(0, false, error));
         if (pending.write.needsItem() && !result.getExisted()) {
-            refuse.accept(Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name));
+            refuse.accept(ConflictCheck.notFound(pending.write));
         } else if (pending.narrowedWhere != null && result.getExisted()) {
             conflicts.check(pending, Errors.of(result.getFailure()), refuse, () -> release(pending));
         } else {
