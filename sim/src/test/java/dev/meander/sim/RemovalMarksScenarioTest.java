@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class RemovalMarksScenarioTest {
     private static final Key BORDER = new Key(1L << 60, 0);
 
-    private final Stage stage = new Stage(1, 4, Map.of("repair.after-ms", "600000"));
-    private final SimCluster cluster = stage.cluster;
+    private Stage stage = new Stage(1, 4, Map.of("repair.after-ms", "600000"));
+    private SimCluster cluster = stage.cluster;
 
     @Test
     void rangesThatSplitAndMergeAgainLeaveNoMarks() {
@@ -32,6 +32,18 @@ class RemovalMarksScenarioTest {
 
             assertThat(cluster.machines).noneMatch(machine -> hasMark(machine, right));
         }
+    }
+
+    /** A server may still go back to 0.4.0, whose first checkpoint drops the absorbers. */
+    @Test
+    void marksStayUntilTheUpgrade() {
+        stage = Stage.atVersion(2, 1, 3, Map.of());
+        cluster = stage.cluster;
+        stage.split(BORDER);
+        long right = merge(BORDER);
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(cluster.machines).allMatch(machine -> hasMark(machine, right));
     }
 
     /** It starts alone, so no gossip tells it of the merge. */

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -364,7 +365,11 @@ public final class Persistence implements ReplicaHost.Store {
                 callbacks.add(() -> saved(replica, range, index));
             }
         }
-        changed.clear();
+        // Nothing is logged when a doubt ends, so only a further checkpoint takes it off the disk.
+        changed.removeIf(replica -> replica.status == Replica.Status.REMOVED
+                || replica.status == Replica.Status.SEALED
+                || !replica.raft().isDoubtful());
+        changed.forEach(replica -> replica.unsaved = true);
         int version = services.version().current();
         if (services.version().saved() < version) {
             identityChanged = true;
@@ -458,7 +463,9 @@ public final class Persistence implements ReplicaHost.Store {
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
         List<Server> servers = services.map().servers();
-        if (marks.sweep(changes) || !servers.equals(savedServers)) {
+        // Until the upgrade this folder may go back to 0.4.0, which keeps no absorbers.
+        boolean upgraded = services.version().current() >= Protocol.SINCE_0_5;
+        if ((upgraded && marks.sweep(changes)) || !servers.equals(savedServers)) {
             savedServers = servers;
             changes.putRecord(
                     SavedState.SERVERS_RECORD,
