@@ -119,6 +119,8 @@ class Version2DropScenarioTest extends DropScenarios {
                 .filter(name -> name.layer().equals("bikes"))
                 .toList();
         assertThat(findings.setBack().first()).isNotEmpty().containsExactlyInAnyOrderElementsOf(left);
+        Span cut = Wire.span(stage.cluster.rangeOf(LayerNames.homeKey("bikes")));
+        assertThat(left).as("items of the home that has kept its cut").noneMatch(name -> cut.contains(name.homeKey()));
         assertThat(call(stage, client -> client.dropLayer("bikes")).join()).isEqualTo(left.size());
         assertEmptied(stage);
     }

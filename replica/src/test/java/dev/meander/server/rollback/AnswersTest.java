@@ -3,7 +3,9 @@ package dev.meander.server.rollback;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Ids;
 import dev.meander.server.base.ClusterQuorum;
+import dev.meander.wire.Members;
 import dev.meander.wire.PairReport;
 import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +84,45 @@ class AnswersTest {
         assertThat(showOpenPair()).isFalse();
         hold(6, pair(2).setOutlived(true));
         assertThat(showOpenPair()).isTrue();
+    }
+
+    /** A sighting from before the partner's start may lack the last syncs of this server. */
+    @Test
+    void aPartnersPartingCountsOnlyIfItHadSightedThisServer() {
+        hold(5, parting(false));
+        assertThat(aStoppedThirdSpeaks()).isFalse();
+        hold(5, parting(true));
+        assertThat(aStoppedThirdSpeaks()).isTrue();
+    }
+
+    @Test
+    void aPartingDoesNotCountAfterALaterMeeting() {
+        hold(5, parting(true));
+        PairReport.Peer.Builder met = PairReport.Peer.newBuilder().setNode(PARTNER);
+        hold(6, PairReport.newBuilder().setNode(SELF).addPeers(met.setSyncs(70)));
+        assertThat(aStoppedThirdSpeaks()).isTrue();
+        hold(6, PairReport.newBuilder().setNode(SELF).addPeers(met.setSyncs(71)));
+        assertThat(aStoppedThirdSpeaks()).isFalse();
+    }
+
+    /** The partner's report after 70 syncs of its own. */
+    private static PairReport.Builder parting(boolean sighted) {
+        return PairReport.newBuilder()
+                .setNode(PARTNER)
+                .setSyncs(70)
+                .addPeers(PairReport.Peer.newBuilder()
+                        .setNode(SELF)
+                        .setParted(true)
+                        .setSighted(sighted));
+    }
+
+    private boolean aStoppedThirdSpeaks() {
+        Members ground = Members.newBuilder()
+                .addAllVoters(LongStream.of(SELF, PARTNER, 7)
+                        .mapToObj(node -> Ids.replica(node, 1))
+                        .toList())
+                .build();
+        return new Answers(SELF, testimonies).speakFor(ground, Set.of(7L), _ -> false);
     }
 
     /** The partner's report, which has seen 50 syncs of this server. */
