@@ -78,9 +78,9 @@ public record Change(
         return place == null && !extras.patch;
     }
 
-    /** Whether its client is told not to fold it, so that feeds must show it. Most are. */
+    /** Whether its client is told not to fold it, so that feeds must show it. That holds for half of the items. */
     public boolean unfolded() {
-        return value.hashCode() % 8 != 1;
+        return item.hashCode() % 2 == 0;
     }
 
     public Change emptied() {

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import dev.meander.check.history.Change;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
 import dev.meander.check.history.Event.Changes;
@@ -118,9 +119,14 @@ final class FeedRules {
         for (State state : life.states) {
             Write write = state.write;
             boolean after = state.sent > opened.end() || given.lowerKey(state.version) != null;
-            if (write != null && after && state.acknowledged < caughtUp.start() && isOwed(state, write)) {
+            boolean came = given.containsKey(state.version);
+            if (write != null
+                    && after
+                    && state.acknowledged < caughtUp.start()
+                    && isOwed(state, write)
+                    && (came || !mayBeFolded(write, life))) {
                 verdicts.exercised(FEED, "changes that had to come", 1);
-                if (!given.containsKey(state.version)) {
+                if (!came) {
                     verdicts.violated(FEED, state.acknowledged, feed + " lacks " + write);
                 }
             }
@@ -136,10 +142,23 @@ final class FeedRules {
 
     private boolean isOwed(State state, Write write) {
         return state.version != 0
-                && write.change().unfolded()
                 && (feed.centre() == null
                         || (isInside(state.place) && write.change().place() != null))
                 && losses.stream().noneMatch(loss -> loss.threatens(write.call()));
+    }
+
+    /** Only into another write of its item that was under way at the same time. */
+    private static boolean mayBeFolded(Write write, Life life) {
+        Call call = write.call();
+        return !write.change().unfolded()
+                && !write.change().deletes()
+                && write.change().condition() == Change.Condition.NONE
+                && life.states.stream()
+                        .anyMatch(other -> other.write != null
+                                && !other.write.equals(write)
+                                && other.sent <= call.end()
+                                && (!other.write.call().ok()
+                                        || other.write.call().end() >= call.start()));
     }
 
     private boolean isInside(@Nullable Place place) {

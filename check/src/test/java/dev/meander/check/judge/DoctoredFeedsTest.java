@@ -5,6 +5,7 @@ import static dev.meander.check.judge.Story.HERE;
 import static dev.meander.check.judge.Story.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.check.history.Change;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Changes;
 import dev.meander.check.history.Event.Copy;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DoctoredFeedsTest {
@@ -47,6 +49,18 @@ class DoctoredFeedsTest {
         give("sabd");
         story.events.add(new Changes(feed, Story.ended(12, 13, Event.CURSOR_EXPIRED), List.of(), "", false));
         assertThat(story.broken()).containsExactly(Promise.FEED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 4, true", "false, 6, false", "true, 4, false"})
+    void aPutMayBeMissingOnlyIfItCouldBeFolded(boolean unfolded, int nextSent, boolean holds) {
+        String id = Change.of("bikes/f", HERE, "").unfolded() == unfolded ? "f" : "g";
+        story.write(id, HERE, ok(4, 5), 10);
+        Given next = put(story.write(id, FAR, ok(nextSent, 7), 11));
+        give("sabd");
+        story.events.add(new Changes(feed, ok(12, 13), List.of(next), "c", false));
+
+        assertThat(story.broken()).containsExactlyElementsOf(holds ? List.of() : List.of(Promise.FEED));
     }
 
     private void give(String letters) {
