@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.UnknownFieldSet;
+import dev.meander.client.Feed;
 import dev.meander.client.Search;
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.PackedItems;
@@ -22,6 +24,7 @@ import dev.meander.sim.world.SimLoop;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchRequest;
+import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
@@ -79,6 +82,27 @@ class BadRequestTest {
                         .readNow(Question.search(new Area.Circle(elsewhere, 1)))
                         .hits())
                 .hasSize(1);
+    }
+
+    @Test
+    void soDoesEveryRequestForTheHistory() {
+        var _ = stage.client.client.changes(Feed.ofAllLayers());
+        stage.populate(60);
+        List<Message> replies = new ArrayList<>();
+        for (int i = 0; i < 1500; i++) {
+            HistoryRequest.Builder request = HistoryRequest.newBuilder();
+            fill(request);
+            if (i % 3 != 0) {
+                // Few would pass the first check otherwise.
+                request.clearSpans().addSpans(Wire.of(Span.GROUND)).setUntil(Long.MAX_VALUE);
+            }
+            replies.add(ask(Message.newBuilder().setHistory(request)));
+        }
+
+        assertThat(replies)
+                .allMatch(reply -> reply.getCall() != 0)
+                .anyMatch(reply -> reply.getHistoryReply().getThrough() != 0);
+        stage.put(bike(1), PLACE);
     }
 
     @Test

@@ -17,11 +17,17 @@ import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Following;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.BarrierCommands;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.Follower;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -186,6 +192,41 @@ class FeedScenarioTest {
     }
 
     @Test
+    void aWaitingCallHoldsNothingOfTheChangesJustOutsideItsArea() {
+        Stage stage = twoCities(13, 3, NO_MERGES);
+        SimClient consumer = stage.cluster.addClient(options -> options.withMaxAnswerBytes(1 << 20));
+        Feed circle = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 1000);
+        Point outside = new Point(PARIS.lat() + 0.009, PARIS.lon());
+        CompletableFuture<ChangePage> page = consumer.client.changes(
+                circle.after(call(stage, circle).cursor()).waitUpTo(Duration.ofSeconds(60)));
+        for (int i = 0; i < 30; i++) {
+            stage.client.writeNow(new Edit(bike(0), outside, 60_000, Change.Condition.NONE));
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.put(bike(1), PARIS);
+        stage.cluster.await("a page", 5, page::isDone);
+
+        assertThat(page.join().changes()).hasSize(1);
+    }
+
+    @Test
+    void aRecoveryOfRestoredDisksEndsALaterCursor() {
+        assertThat(followPastARestore(20 * SECONDS).catchUp()).hasMessageContaining("recovered since");
+    }
+
+    @Test
+    void soDoRestoredDisksThatNeedNoRecovery() {
+        Follower follower = followPastARestore(0);
+        follower.catchUp();
+
+        KnownIssue.shows(
+                "told of the restore",
+                () -> assertThat(follower.hasExpired())
+                        .as("told of the restore")
+                        .isTrue());
+    }
+
+    @Test
     void aSnapshotOfMovingItemsGivesEachVersionOnce() {
         Stage stage = twoCities(8, 6, NO_MERGES);
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 10 * MILLIS);
@@ -240,6 +281,32 @@ class FeedScenarioTest {
         stage.split(IN_SYDNEY);
         stage.rest();
         return stage;
+    }
+
+    /** It has been given a put that the restore has undone. The disks were copied so far apart. */
+    private static Follower followPastARestore(long apartNanos) {
+        Stage stage = new Stage(1, 3, Map.of());
+        Follower follower = follow(stage, false);
+        BarrierCommands script = new BarrierCommands(stage.cluster);
+        long barrier = script.begin(200);
+        stage.world.runFor(2 * SECONDS);
+        Map<Machine, DiskImage> copies = new LinkedHashMap<>();
+        for (Machine machine : stage.cluster.machines) {
+            copies.put(machine, machine.drive.image.copy());
+            stage.world.runFor(apartNanos);
+        }
+        script.end(barrier);
+        stage.put(bike(0), PARIS);
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(1);
+
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        copies.forEach(Machine::restore);
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+        new Operator(stage.cluster).recover();
+        assertThat(call(stage, BIKES.fromSnapshot()).changes()).isEmpty();
+        return follower;
     }
 
     private static void bounce(Stage stage, int times) {

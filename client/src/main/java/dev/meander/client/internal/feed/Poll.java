@@ -130,6 +130,7 @@ public final class Poll {
     }
 
     private void await(Interval last) {
+        scope.holdInAll(page.bytes());
         long left = waitEndNanos - scope.cluster.loop.nanos();
         LongConsumer woken = news -> {
             goal = 0;
