@@ -6,6 +6,8 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import dev.meander.client.AsyncClient;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Feed;
 import dev.meander.client.ItemChange;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
@@ -267,6 +270,34 @@ class FeedScenarioTest {
                         assertThatThrownBy(() -> call(stage, feed)).hasMessageContaining(cause));
         assertThatThrownBy(() -> call(new Stage(10, 3, Map.of()), BIKES.after(cursor)))
                 .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void aCursorIsGoodOnAThreadWhoseMapAnotherHasFetched() {
+        Stage stage = new Stage(14, 3, Map.of());
+        String cursor = call(stage, BIKES).cursor();
+        SimClient first = stage.cluster.addClient(options -> options);
+        Runnable heal = stage.cluster.network.separate(
+                List.of(first.computer), Lists.transform(stage.cluster.machines, machine -> machine.computer));
+        List<AsyncClient> threads = Stream.generate(
+                        () -> first.client.sibling(first.loop, stage.cluster.network.attach(first.loop)))
+                .limit(8)
+                .toList();
+        stage.world.runFor(10 * SECONDS);
+        heal.run();
+        assertThat(first.writeNow(Edit.put(bike(0), PARIS)).error()).isNull();
+
+        List<CompletableFuture<ChangePage>> pages = new ArrayList<>();
+        for (AsyncClient thread : threads) {
+            pages.add(thread.changes(BIKES.after(cursor)));
+            pages.add(thread.changes(BIKES));
+        }
+        stage.cluster.await("the pages", 30, () -> pages.stream().allMatch(CompletableFuture::isDone));
+
+        assertThat(pages)
+                .allSatisfy(page -> assertThat(
+                                call(stage, BIKES.after(page.join().cursor())).changes())
+                        .isEmpty());
     }
 
     @Test

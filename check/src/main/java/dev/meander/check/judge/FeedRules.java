@@ -58,6 +58,9 @@ final class FeedRules {
             page.changes().forEach(change -> take(change, call));
             opened = opened == null && call.ok() ? call : opened;
             caughtUp = call.ok() && !page.more() ? call : caughtUp;
+            if (opened != null && call.outcome().equals("invalid")) {
+                verdicts.violated(FEED, call.end(), "a feed's own cursor was refused: " + call.message());
+            }
             if (call.outcome().equals(Event.CURSOR_EXPIRED)
                     && !mayHaveExpired(pages.getFirst().call().start(), call)) {
                 verdicts.violated(FEED, call.end(), "with no recovery to explain it, " + call.message());

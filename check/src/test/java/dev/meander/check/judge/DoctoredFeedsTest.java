@@ -44,10 +44,11 @@ class DoctoredFeedsTest {
         assertThat(story.broken()).containsExactly(Promise.FEED);
     }
 
-    @Test
-    void norDoesACursorThatExpiresWithoutARecovery() {
+    @ParameterizedTest
+    @ValueSource(strings = {Event.CURSOR_EXPIRED, "invalid"})
+    void norDoesACursorThatIsRefusedWithoutARecovery(String outcome) {
         give("sabd");
-        story.events.add(new Changes(feed, Story.ended(12, 13, Event.CURSOR_EXPIRED), List.of(), "", false));
+        story.events.add(new Changes(feed, Story.ended(12, 13, outcome), List.of(), "", false));
         assertThat(story.broken()).containsExactly(Promise.FEED);
     }
 

@@ -67,7 +67,7 @@ public final class Poll {
         round(
                 feed.request(0),
                 started -> round(feed.request(0).setAtLeast(started.newest).setUntil(started.newest), closed -> {
-                    position.setCluster(scope.cluster.calls.cluster())
+                    position.setCluster(scope.cluster.feed.cluster())
                             .setTime(closed.through)
                             .setEpoch(Math.max(started.epoch, lastRecovery()));
                     if (snapshot) {
@@ -87,7 +87,7 @@ public final class Poll {
     }
 
     private void resume() {
-        if (position.getCluster() != scope.cluster.calls.cluster()) {
+        if (position.getCluster() != scope.cluster.feed.cluster()) {
             scope.fail(Errors.onLoop(ErrorCode.INVALID, "the cursor is of another cluster"));
         } else if (position.hasSnapshot()) {
             new Snapshot(scope, feed, position, page).readPage(() -> goOn(this::resume));

@@ -92,6 +92,11 @@ public final class MapFeed {
         return calls.cluster() != 0;
     }
 
+    /** Its id, which is known once the map has a route, whichever thread has fetched that. */
+    public long cluster() {
+        return shared.cluster.get();
+    }
+
     /** As the source last said, or 0. */
     public int clusterVersion() {
         Cursor latest = shared.cursor;
