@@ -72,6 +72,7 @@ class SlowControlScenarioTest {
 
         // Each server may have one waiting still.
         int repeats = Math.max(0, sent.count("reports") - sent.count("answers") - 255);
+        assertThat(repeats).isLessThan(sent.count("answers") / 20);
         assertThat(repeats + sent.count("stray reports") + sent.count("greetings and pings"))
                 .isLessThan(sent.count("answers") / 2);
     }
