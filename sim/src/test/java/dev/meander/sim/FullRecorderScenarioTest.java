@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Of six servers a zone is dead, so a pair report needs all four others. One of them is full, and holds no part of the write. */
+/** Of six servers a zone is dead, so a pair report needs all four others. One of them cannot log, and holds no part of the write. */
 class FullRecorderScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
 
@@ -40,6 +40,27 @@ class FullRecorderScenarioTest {
     @Test
     void queriesGoOnBehindAWriteWhosePairCannotBeRecorded() {
         loseAZoneAfterFilling(true);
+        assertThatQueriesOutlastAWrite();
+    }
+
+    /** It goes on waiting, since no testimony reaches it. */
+    @Test
+    void soTheyDoIfTheRecorderIsNotConfirmed() {
+        placeRanges();
+        Machine recorder = stage.cluster.machines.get(3);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() || message.getPeer().hasTestimony()
+                        ? Message.getDefaultInstance()
+                        : message);
+        recorder.stop(true);
+        recorder.start();
+        loseAZone();
+
+        assertThatQueriesOutlastAWrite();
+        assertThat(recorder.host().confirmed()).isFalse();
+    }
+
+    private void assertThatQueriesOutlastAWrite() {
         var _ = stage.client.writeNow(Edit.put(bike(0), PLACE));
         stage.world.runFor(10 * SECONDS);
         assertThat(stage.client
@@ -49,6 +70,14 @@ class FullRecorderScenarioTest {
     }
 
     private void loseAZoneAfterFilling(boolean completely) {
+        placeRanges();
+        Machine recorder = stage.cluster.machines.get(3);
+        recorder.drive.nearlyFull++;
+        recorder.drive.full += completely ? 1 : 0;
+        loseAZone();
+    }
+
+    private void placeRanges() {
         List<Machine> all = stage.cluster.machines;
         stage.cluster.network.setCensor(
                 message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
@@ -56,8 +85,10 @@ class FullRecorderScenarioTest {
         stage.place(Stage.key(bike(0), PLACE), all.subList(0, 3));
         stage.place(Key.CONTROL, all.subList(3, 6));
         stage.world.runFor(5 * SECONDS);
-        all.get(3).drive.nearlyFull++;
-        all.get(3).drive.full += completely ? 1 : 0;
+    }
+
+    private void loseAZone() {
+        List<Machine> all = stage.cluster.machines;
         all.stream().filter(machine -> machine.zone().equals(all.get(2).zone())).forEach(machine -> machine.stop(true));
         stage.world.runFor(10 * SECONDS);
     }

@@ -17,7 +17,9 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
@@ -377,6 +379,52 @@ class HiddenWritesScenarioTest {
                         && !after.hits().isEmpty())
                 .as("gone, and then back")
                 .isFalse();
+    }
+
+    /** The partner loses power before it has saved its last sighting. Its reports after that name no pair. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShownDeleteStaysThoughThePartnerHasRunAgainMeanwhile(boolean partnerLeads) {
+        begin(1, 12, true);
+        stage.place(GROUND, List.of(otherIn(restored), otherIn(partner), otherIn(third)));
+        keepHomeLedByPartner();
+        stage.lead(HOME, partnerLeads ? partner : restored);
+        third.stop(true);
+        write(4 * SECONDS);
+        assertThat(stage.client.readNow(Question.get(bike(written))).hits()).hasSize(1);
+        stage.client.write(List.of(new Edit(bike(written), null, 0, Change.Condition.NONE)), _ -> {});
+        world.runFor(200 * MILLIS);
+        assertThat(isShownGone(bike(written)))
+                .as("an answer that makes the pair")
+                .isTrue();
+        Runnable heal = cutOff(List.of(restored, partner));
+        DiskImage copy = restored.drive.image.copy();
+        stage.client.write(List.of(new Edit(bike(0), null, 0, Change.Condition.NONE)), _ -> {});
+        world.runFor(10 * MILLIS);
+        assertThat(isShownGone(bike(0))).isTrue();
+        setBack(copy, heal);
+        world.runFor(10 * SECONDS);
+        partner.start();
+        Vouches.giveIfAsked(stage.cluster, partner);
+        world.runFor(2 * SECONDS);
+        partner.stop(true);
+
+        List.of(restored, third).forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        assertThat(stage.client.readNow(Question.get(bike(0))).hits())
+                .as("the item that was gone")
+                .isEmpty();
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    private boolean isShownGone(Name name) {
+        List<Result> results = new ArrayList<>();
+        stage.client.read(Question.get(name), new Pace(0, 0), results::add);
+        while (results.isEmpty()) {
+            world.runFor(MILLIS);
+        }
+        return results.getFirst().error() == null && results.getFirst().hits().isEmpty();
     }
 
     private static List<String> idsIn(Result result) {

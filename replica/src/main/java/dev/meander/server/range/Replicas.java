@@ -565,7 +565,8 @@ public final class Replicas {
 
         @Override
         public boolean reachesRecorders() {
-            return rollback.reachesRecorders(services.loop().nanos());
+            return rollback.reachesRecorders(
+                    services.loop().nanos(), node -> peers.isStopping(node) && !peers.isOverdue(node));
         }
 
         @Override

@@ -115,10 +115,25 @@ final class Answers {
         return reports.keySet().stream()
                 .filter(sender -> !answers(sender))
                 .map(this::lastOf)
-                .anyMatch(report -> (!lostPower || isOutlived(report))
-                        && report.getPeersList().stream()
-                                .anyMatch(peer ->
-                                        peer.getPartner() && !answers(peer.getNode()) && !hasEnded(report, peer)));
+                .anyMatch(report ->
+                        (!lostPower || isOutlived(report)) && (hasOpenPair(report) || leavesPairUnsettled(report)));
+    }
+
+    private boolean hasOpenPair(PairReport report) {
+        return report.getPeersList().stream()
+                .anyMatch(peer -> peer.getPartner() && !answers(peer.getNode()) && !hasEnded(report, peer));
+    }
+
+    /** Whether the sender stopped as one of a pair with this server, and has run since without sighting it. */
+    private boolean leavesPairUnsettled(PairReport last) {
+        return peerOf(last, self)
+                        .filter(peer -> !peer.getSighted() && !hasEnded(last, peer))
+                        .isPresent()
+                && reports.getOrDefault(last.getNode(), List.of()).stream()
+                        .anyMatch(copy -> peerOf(copy, self)
+                                .filter(peer ->
+                                        peer.getUnsettled() || (peer.getPartner() && copy.getBoot() != last.getBoot()))
+                                .isPresent());
     }
 
     /** Whether the partner has said, since the two were last in touch, that it has parted from the sender. */
@@ -151,7 +166,7 @@ final class Answers {
         return testimony != null && !testimony.getOutdated();
     }
 
-    private static Optional<PairReport.Peer> peerOf(PairReport report, long node) {
+    static Optional<PairReport.Peer> peerOf(PairReport report, long node) {
         return report.getPeersList().stream()
                 .filter(peer -> peer.getNode() == node)
                 .findAny();

@@ -50,7 +50,7 @@ final class PairRecords {
         if (known != null && known.getBoot() == report.getBoot() && known.getSerial() >= report.getSerial()) {
             return false;
         }
-        bySender.put(report.getNode(), report);
+        bySender.put(report.getNode(), known == null ? report : withUnsettledPairs(report, known));
         Set<Long> partners = partnersIn(report);
         Set<Long> before = known != null && known.getBoot() == report.getBoot() ? partnersIn(known) : Set.of();
         if (!before.containsAll(partners)) {
@@ -62,6 +62,25 @@ final class PairRecords {
             heardTicks.remove(report.getNode());
         }
         return true;
+    }
+
+    /** A sighting from before the sender's start may lack its partner's last syncs, so it must not end their pair. */
+    private PairReport withUnsettledPairs(PairReport report, PairReport before) {
+        PairReport.Builder marked = report.toBuilder();
+        for (PairReport.Peer.Builder peer : marked.getPeersBuilderList()) {
+            peer.setUnsettled(!peer.getSighted()
+                    && Answers.peerOf(before, peer.getNode())
+                            .filter(was -> isPaired(report.getNode(), was))
+                            .isPresent());
+        }
+        return marked.build();
+    }
+
+    private boolean isPaired(long sender, PairReport.Peer peer) {
+        PairReport ofPeer = bySender.getOrDefault(peer.getNode(), PairReport.getDefaultInstance());
+        return peer.getPartner()
+                || peer.getUnsettled()
+                || (!peer.getParted() && partnersIn(ofPeer).contains(sender));
     }
 
     private static Set<Long> partnersIn(PairReport report) {
@@ -81,7 +100,8 @@ final class PairRecords {
 
     /** A batch that was logged after this report came has been synced. */
     void synced(PairReport report) {
-        if (report.equals(bySender.get(report.getNode()))) {
+        PairReport last = bySender.get(report.getNode());
+        if (last != null && last.getBoot() == report.getBoot() && last.getSerial() == report.getSerial()) {
             unsynced.remove(report.getNode());
         }
     }

@@ -260,9 +260,13 @@ public final class RollbackDetector {
         return reporter.isRecorded(partner);
     }
 
-    /** Whether enough servers to record a pair have been heard just now. Each answers a report, even if it cannot log it. */
-    public boolean reachesRecorders(long nowNanos) {
-        return recorders().areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos));
+    /**
+     * Whether enough servers to record a pair have been heard just now. Each answers a report, even if it cannot log it.
+     *
+     * @param idle whether a node is heard, but says that it does not serve
+     */
+    public boolean reachesRecorders(long nowNanos, LongPredicate idle) {
+        return recorders().areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos) || idle.test(node));
     }
 
     /** Whether it waits because it had been acknowledging writes alone with a server that is silent. */

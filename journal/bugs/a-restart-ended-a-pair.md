@@ -1,0 +1,16 @@
+# A partner's restart ended its pair without proof
+
+**Found by** scripting a gap in the argument of the [pair rule](../dead-peers.md).
+
+**How it showed.** A and B serve a home as a recorded pair. A's disk is copied, a get shows an item deleted, and both lose power. B starts, is vouched for, and dies again. A returns on the copy beside the third replica,
+is confirmed, and the item is back. It happened whichever of the two had led.
+
+**Cause.** The report that ends a pair must have a count of the partner's syncs from after their last write. B's first report after its start ended the pair with a saved count, and a count is saved only by the next sync.
+By argument, no acknowledged write could go this way: it takes two entries, and the second saves the proof of the first.
+
+**Fix.** Recorders mark such a pair as unsettled until B has sighted A again. While B is silent, A then waits, as it would have without B's restart.
+We did not simply keep the pair in force, since B would then wait for a dead A at each of its later starts.
+
+**Left, by argument.** If A led, only a recorder with the reports of both can set the mark.
+
+**Test.** `HiddenWritesScenarioTest.aShownDeleteStaysThoughThePartnerHasRunAgainMeanwhile`, which catches the mutations `unsettled-pair` and `unsettled-follower`.
