@@ -18,10 +18,12 @@ import dev.meander.sim.cluster.Meddler;
 import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -86,6 +88,19 @@ class ImportScenarioTest {
     @Test
     void searchesThatFallBehindWhileRangesAreLoadedAreAnswered() {
         assertThat(failedSearches(1, 15_000)).isZero();
+    }
+
+    /** An import returns only after this, but other callers may search meanwhile. */
+    @Test
+    void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
+        long failed = LongStream.rangeClosed(1, 12)
+                .map(seed -> failedSearches(seed, 100_000))
+                .filter(count -> count > 0)
+                .findFirst()
+                .orElse(0);
+        KnownIssue.shows(
+                "failed searches",
+                () -> assertThat(failed).as("failed searches").isZero());
     }
 
     /** A read of the disk would take longer than all these searches together. */
@@ -168,6 +183,17 @@ class ImportScenarioTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void faultsMovesAndQueriesMeanwhileChangeNoResult(long seed) {
+        importThroughFaults(seed, ImportScenarioTest::insert);
+    }
+
+    /** As from the last release's importer, or of rows with a time to live. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoTheyInAnImportOfOrdinaryWrites(long seed) {
+        importThroughFaults(seed, (stage, batch) -> stage.client.write(edits(stage, batch), outcomes -> {}));
+    }
+
+    private static void importThroughFaults(long seed, ObjIntConsumer<Stage> sendBatch) {
         Stage stage = laidOut(seed);
         Meddler meddler = new Meddler(
                 stage.cluster,
@@ -177,7 +203,7 @@ class ImportScenarioTest {
         Nemesis nemesis = new Nemesis(stage.cluster, meddler, List.of(stage.town), 3 * SECONDS);
         meddler.start();
         for (int batch = 0; batch < BATCHES; batch++) {
-            insert(stage, batch);
+            sendBatch.accept(stage, batch);
             stage.world.runFor(stage.world.between(MILLIS, 300 * MILLIS));
             if (stage.world.chance(0.15)) {
                 nemesis.inject(stage.world.pick(FAULTS));
@@ -216,10 +242,13 @@ class ImportScenarioTest {
     }
 
     private static void insert(Stage stage, int batch) {
-        List<Edit> edits = IntStream.range(batch * BATCH, (batch + 1) * BATCH)
+        stage.client.load(edits(stage, batch), outcomes -> {});
+    }
+
+    private static List<Edit> edits(Stage stage, int batch) {
+        return IntStream.range(batch * BATCH, (batch + 1) * BATCH)
                 .mapToObj(number -> Edit.put(Stage.bike(number), stage.town.place()))
                 .toList();
-        stage.client.load(edits, outcomes -> {});
     }
 
     private static List<Replica> ground(Stage stage) {
