@@ -49,6 +49,8 @@ class ServerCommandTest {
         meander("status", "--wait=90", join, keys + "read").ok();
         meander("put", "x", 1, 2, "kept", join, keys + "write").ok();
         meander("put", "y", 1, 2, join, keys + "read").exits(Exit.UNAUTHORIZED, "");
+        Path rows = Files.writeString(dir.resolve("rows.csv"), "id,lat,lon\ny,1,2\n");
+        meander("import", rows, join, keys + "read").exits(Exit.UNAUTHORIZED, "");
         meander("recover", join, keys + "write").exits(Exit.UNAUTHORIZED, "admin");
         meander("recover", join).exits(Exit.UNAUTHORIZED, "credentials");
         assertThat(meander("recover", join, keys + "admin").ok().out()).contains("nothing to recover");

@@ -34,8 +34,9 @@ public final class RequestLimits {
                         : request.getHistory().getSpansCount() > MAX_SPANS ? atMost(MAX_SPANS, "spans") : null;
             case FETCH -> request.getFetch().getPlacesCount() > MAX_PLACES ? atMost(MAX_PLACES, "places") : null;
             case WRITE -> request.getWrite().getWritesCount() > MAX_WRITES ? atMost(MAX_WRITES, "writes") : null;
+            // Fields that this version does not know are logged with it.
             case INSERT ->
-                request.getInsert().getItems().size() > MAX_INSERT_BYTES
+                request.getInsert().getSerializedSize() > MAX_INSERT_BYTES
                         ? atMost(MAX_INSERT_BYTES, "bytes of new items")
                         : null;
             default -> null;

@@ -4,9 +4,13 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.meander.client.Outcome;
+import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Link;
 import dev.meander.protocol.NameSlices;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
@@ -169,6 +173,27 @@ class BulkInsertScenarioTest {
         assertThat(outcomes).allMatch(Outcome::saved);
         assertThat(stage.cluster.total("items_inserted_in_bulk")).isZero();
         stage.finish();
+    }
+
+    /** The entry would not fit a frame. */
+    @Test
+    void anInsertPaddedWithUnknownFieldsIsNotLogged() {
+        Stage stage = new Stage(1, 3, Map.of());
+        UnknownFieldSet.Field field = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[Link.MAX_MESSAGE_BYTES - 180]))
+                .build();
+        UnknownFieldSet padding =
+                UnknownFieldSet.newBuilder().addField(99, field).build();
+        stage.cluster.network.setCensor(message -> message.hasInsert()
+                ? message.toBuilder()
+                        .setInsert(message.getInsert().toBuilder().setUnknownFields(padding))
+                        .build()
+                : message);
+        var padded = stage.client.client.load(List.of(Write.put("other", "x", 1, 2, new byte[0])));
+        stage.cluster.await("the outcome", 30, padded::isDone);
+
+        stage.put(Stage.bike(0), stage.town.place());
+        assertThat(padded.exceptionNow()).hasMessageContaining("at most");
     }
 
     private static SimClient importer(Stage stage) {
