@@ -193,6 +193,26 @@ class ImportScenarioTest {
         importThroughFaults(seed, (stage, batch) -> stage.client.write(edits(stage, batch), outcomes -> {}));
     }
 
+    /** The moves need pages, and room for one range's comes out of the others, whose entries are applied beside its own. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void anImportThatRepeatsIdsIsAppliedOnSeveralThreadsInTooLittleMemory(long seed) {
+        Stage stage = laidOut(seed, 3, Map.of("range.max-items", "200", "memory.mb", "2", "threads", "8"));
+        for (int batch = 0; batch < BATCHES; batch++) {
+            int first = batch * BATCH;
+            stage.client.load(
+                    IntStream.range(first, first + BATCH)
+                            .map(number ->
+                                    number % 3 == 2 ? stage.world.random().nextInt(number) : number)
+                            .mapToObj(
+                                    number -> new Edit(Stage.bike(number), stage.town.place(), 30_000, Condition.NONE))
+                            .toList(),
+                    outcomes -> {});
+            stage.world.runFor(20 * MILLIS);
+        }
+        assertThat(stage.finish()).containsKeys("ranges_filled_on_disk", "pages_evicted");
+    }
+
     private static void importThroughFaults(long seed, ObjIntConsumer<Stage> sendBatch) {
         Stage stage = laidOut(seed);
         Meddler meddler = new Meddler(
@@ -230,7 +250,11 @@ class ImportScenarioTest {
     }
 
     private static Stage laidOut(long seed) {
-        Stage stage = new Stage(seed, 6, Map.of("range.max-items", "200"));
+        return laidOut(seed, 6, Map.of("range.max-items", "200"));
+    }
+
+    private static Stage laidOut(long seed, int servers, Map<String, String> settings) {
+        Stage stage = new Stage(seed, servers, settings);
         List<Write> sample = Stream.generate(stage.town::place)
                 .limit(2000)
                 .map(place -> Write.put("bikes", "b", place.lat(), place.lon(), new byte[0]))

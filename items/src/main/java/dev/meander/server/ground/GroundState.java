@@ -247,6 +247,11 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public boolean importsWithoutReading(Command command) {
+        return pageReads.isIdle() && !needsRows(command);
+    }
+
+    @Override
     public boolean prepare(Command command, Reads reads) {
         List<Change> steps = command.getSteps().getStepsList();
         blind = reads.isImporting() && command.hasSteps() && steps.stream().allMatch(Change::getFresh);
@@ -254,7 +259,7 @@ public final class GroundState implements RangeState {
         // after.
         List<Change> reading = !blind
                 ? PackedItems.unpack(steps)
-                : pageReads.isIdle() && !needsRows(command)
+                : importsWithoutReading(command)
                         ? List.of()
                         : PackedItems.unpack(steps).stream()
                                 .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))

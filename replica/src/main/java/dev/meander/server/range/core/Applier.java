@@ -101,7 +101,10 @@ final class Applier {
             return new Writes(null);
         }
         Command next = memory.isImporting() ? commandAt(applied + 1) : Command.getDefaultInstance();
-        return next.hasSteps() && memory.prepare(replica, next, nowNanos) ? new Writes(next) : null;
+        // A read makes room for itself, and could evict the rows of a range that already has its job.
+        return replica.state().importsWithoutReading(next) && memory.prepare(replica, next, nowNanos)
+                ? new Writes(next)
+                : null;
     }
 
     Command commandAt(long index) {

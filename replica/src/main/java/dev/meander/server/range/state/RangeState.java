@@ -143,6 +143,11 @@ public interface RangeState {
         return true;
     }
 
+    /** Whether, during an import, it can {@link #prepare} the command without a read. */
+    default boolean importsWithoutReading(Command command) {
+        return false;
+    }
+
     /** While it is not resident: whether it can apply the command now. If not, it has begun to read what it lacks. */
     default boolean prepare(Command command, Reads reads) {
         if (needsRows(command)) {
