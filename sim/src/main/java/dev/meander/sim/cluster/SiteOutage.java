@@ -62,11 +62,14 @@ final class SiteOutage {
         ClusterQuorum quorum = new ClusterQuorum(all.stream()
                 .filter(machine -> holders.contains(ids.get(machine)))
                 .collect(Collectors.toMap(ids::get, Machine::zone)));
+        // A survivor starts from its checkpoint, in which a server may hold a replica that it has just given up.
+        ClusterQuorum listed = new ClusterQuorum(all.stream().collect(Collectors.toMap(ids::get, Machine::zone)));
         List<Long> dead = new ArrayList<>();
         for (Machine machine : all) {
             dead.add(ids.get(machine));
             if (!ranges.stream().allMatch(range -> keepsItsMajority(range, dead))
                     || !quorum.isMetBy(node -> !dead.contains(node))
+                    || !listed.isMetBy(node -> !dead.contains(node))
                     || world.chance(0.2)) {
                 dead.removeLast();
                 machine.start();
