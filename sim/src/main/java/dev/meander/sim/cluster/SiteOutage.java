@@ -55,25 +55,24 @@ final class SiteOutage {
         }
         List<RangeDescriptor> ranges =
                 last.routes(Span.ALL).stream().map(ClusterMap.Route::range).toList();
-        Set<Long> holders = ranges.stream()
-                .flatMap(range -> Wire.replicas(range.getMembers()).stream())
-                .map(Ids::nodeOf)
-                .collect(Collectors.toSet());
+        Set<Long> holders = holdersOf(ranges);
         ClusterQuorum quorum = new ClusterQuorum(all.stream()
                 .filter(machine -> holders.contains(ids.get(machine)))
                 .collect(Collectors.toMap(ids::get, Machine::zone)));
-        // A survivor starts from its checkpoint, in which a server may hold a replica that it has just given up.
-        ClusterQuorum listed = new ClusterQuorum(all.stream().collect(Collectors.toMap(ids::get, Machine::zone)));
         List<Long> dead = new ArrayList<>();
         for (Machine machine : all) {
             dead.add(ids.get(machine));
             if (!ranges.stream().allMatch(range -> keepsItsMajority(range, dead))
                     || !quorum.isMetBy(node -> !dead.contains(node))
-                    || !listed.isMetBy(node -> !dead.contains(node))
                     || world.chance(0.2)) {
                 dead.removeLast();
                 machine.start();
             }
+        }
+        ClusterQuorum saved = quorum.with(savedHolders(ids));
+        while (!saved.isMetBy(node -> !dead.contains(node))) {
+            Long needed = dead.removeLast();
+            all.stream().filter(machine -> needed.equals(ids.get(machine))).forEach(Machine::start);
         }
         world.trace(() -> "these stay dead: " + dead);
         boolean unaided = upgraded
@@ -81,6 +80,24 @@ final class SiteOutage {
                 && holders.stream().noneMatch(one -> quorum.isMetBy(node -> node == one || dead.contains(node)));
         awaitService(unaided);
         all.stream().filter(machine -> dead.contains(ids.get(machine))).forEach(Machine::start);
+    }
+
+    /** With their zones. Survivors start from checkpoints, in which a server may hold a replica that it has just given up. */
+    private Map<Long, String> savedHolders(Map<Machine, Long> ids) {
+        Set<Long> holders = holdersOf(cluster.running().stream()
+                .flatMap(machine -> machine.ranges().stream())
+                .map(local -> local.hint().getRange())
+                .toList());
+        return ids.keySet().stream()
+                .filter(machine -> holders.contains(ids.get(machine)))
+                .collect(Collectors.toMap(ids::get, Machine::zone));
+    }
+
+    private static Set<Long> holdersOf(List<RangeDescriptor> ranges) {
+        return ranges.stream()
+                .flatMap(range -> Wire.replicas(range.getMembers()).stream())
+                .map(Ids::nodeOf)
+                .collect(Collectors.toSet());
     }
 
     /** A range that is changing its members has none to spare. */
