@@ -9,19 +9,24 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A search that chased an item contacted a server outside its covering](a-chase-contacts-a-stranger.md)
 - [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
+- [A write met a conflict that its item had never been in](a-conflict-for-a-deleted-item.md)
+- [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
+- [A disk whose log had decayed at its end passed for a restored one](a-decayed-log-end-passes-for-a-restore.md)
 - [During an upgrade, a write after one in doubt halted the servers of 0.3.0](a-doubt-halts-old-servers.md)
 - [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
 - [A drop of a layer in use said that it had deleted nothing](a-drop-counts-too-few.md)
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
+- [A feed goes on past a restore of all disks](a-feed-goes-on-past-restored-disks.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A get missed a saved item after a lone server's disk had hung](a-get-missed-an-item-after-a-hung-disk.md)
+- [A good cursor was refused as that of another cluster](a-good-cursor-was-of-another-cluster.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)
@@ -37,6 +42,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
 - [A new cluster refused writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
+- [A bulk insert could be logged in an entry that no frame holds](a-padded-insert.md)
 - [A patch that `recover` had left out was answered as saved](a-patch-that-is-left-out-is-called-saved.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
@@ -45,8 +51,10 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
+- [A partner's restart ended its pair without proof](a-restart-ended-a-pair.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
 - [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
+- [A write that a query had shown vanished with an old copy of a disk](a-seen-write-vanishes.md)
 - [After `recover`, some items took no write any more](a-short-hold-strands-pending-writes.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
@@ -57,12 +65,18 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A gateway that stopped ended a part of an answer with a clean close](a-stopping-gateway-ends-a-part-cleanly.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
+- [An id whose UUID began within its block's prefix could not be stored](a-uuid-in-a-prefix.md)
 - [A running replica could not answer for a moment after its leader stopped](a-voter-outwaits-a-lease.md)
+- [A waiting feed counted the records that it had dropped](a-waiting-feed-counted-what-it-had-dropped.md)
+- [A waiting recorder stopped the queries of other ranges](a-waiting-recorder-stopped-queries.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
+- [A nearest search gave more items than its limit](a-whole-reply-skipped-the-limit.md)
 - [A put in doubt outlived its client's drop by landing in the middle of it](a-write-in-doubt-lands-inside-a-drop.md)
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
+- [The restart of a zone failed the searches that were running](a-zones-restart-failed-streams.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
+- [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
@@ -91,6 +105,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A drop in doubt stayed partial for good](drop-in-doubt-stays-partial.md)
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
+- [An import with repeated ids halted servers that were short of memory](evicted-under-a-job.md)
 - [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
 - [`explain` left out the server through which a search was sent](explain-omits-the-relay.md)
 - [`explain` left out the witness of a search](explain-omits-the-witness.md)
@@ -122,6 +137,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
 - [An import took a list of columns for an item, and hid what it left out](import-takes-column-list-for-item.md)
 - [Most spellings of a westward heading were imported as east](import-takes-west-for-east.md)
+- [Bulk inserts lost their order with the same client's calls in doubt](inserts-and-doubts.md)
 - [An interrupted `recover` never named the items that it gave up](interrupted-recover-hides-losses.md)
 - [After a restart of all servers, a client could not write an item whose last write was in doubt](item-in-doubt-blocked-after-restart.md)
 - [A server that joined through a name could ask itself for ever](join-name-leads-to-itself.md)
