@@ -164,7 +164,8 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                         : Optional.of("other servers have yet to confirm that this disk is current"))
                 .or(() -> running.host().hasCaughtUp()
                         ? Optional.empty()
-                        : Optional.of("its ranges have yet to catch up, or have no leader"));
+                        : Optional.of("its ranges have yet to catch up, or have no leader"))
+                .or(() -> running.isLoading() ? Optional.of("it is loading its ranges") : Optional.empty());
     }
 
     /** Runs the question on the loop. Empty if there is no node yet, or it does not answer soon. */

@@ -191,6 +191,11 @@ public final class Node {
         return host;
     }
 
+    /** Whether it is still loading the ranges that it started with. Searches of those wait meanwhile. */
+    public boolean isLoading() {
+        return replicas.loadEstimator.isStarting();
+    }
+
     /** For any thread. */
     public Map<String, Long> counters() {
         return services.counters().snapshot();

@@ -45,6 +45,9 @@ public final class Queries {
     /** By range; see {@link #outageOf}. */
     private volatile Map<Long, String> outages = Map.of();
 
+    /** The ranges of {@link QueryService.Help#isLoading}. */
+    private volatile Set<Long> loading = Set.of();
+
     /** Whether a new read link would start a thread. */
     private volatile boolean hasSpareThreads;
 
@@ -94,6 +97,11 @@ public final class Queries {
                     }
 
                     @Override
+                    public boolean isLoading(@Nullable Replica replica) {
+                        return replica != null && loading.contains(replica.id());
+                    }
+
+                    @Override
                     public void renew(List<Replica> ranges, long afterNanos) {
                         services.loop().execute(() -> prepare(ranges, afterNanos, wake));
                     }
@@ -118,6 +126,13 @@ public final class Queries {
             warming();
         }
         noteOutages();
+        loading = !replicas.loadEstimator.isStarting()
+                ? Set.of()
+                : replicas.overlapping(Span.GROUND).stream()
+                        .filter(replica ->
+                                replica.raft().leader() != 0 && !replica.state().resident())
+                        .map(Replica::id)
+                        .collect(Collectors.toUnmodifiableSet());
         double share = replicas.loadEstimator.crowdShare();
         shares = share >= 1
                 ? Map.of()

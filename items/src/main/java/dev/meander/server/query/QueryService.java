@@ -76,6 +76,9 @@ public final class QueryService {
         @Nullable
         String whyUnleased(@Nullable Replica replica);
 
+        /** Whether the range has a leader, and the replica has yet to be loaded after the server's start. */
+        boolean isLoading(@Nullable Replica replica);
+
         /** Has leases asked for that are newer than this moment, and the queue unparked. */
         void renew(List<Replica> ranges, long afterNanos);
 
@@ -260,6 +263,7 @@ public final class QueryService {
             return null;
         }
         reply.setCold(ground.hasLeftSomeOut() && hasSome);
+        reply.setLoading((ground.needsDisk() && queue.isWarming(nowNanos)) || help.isLoading(ground.unleased()));
         reply.setWhyLeftOut(Strings.nullToEmpty(help.whyUnleased(ground.unleased())));
 
         if (reply.getPageFull()

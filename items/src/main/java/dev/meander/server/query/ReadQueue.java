@@ -155,7 +155,7 @@ public final class ReadQueue {
         Lane pages = lanes.get(PAGES);
         return nowNanos - shedNanos > BURST_NANOS
                 && (pages == null
-                        || nowNanos < warmUntilNanos
+                        || isWarming(nowNanos)
                         || nowNanos - pages.reads.element().queuedNanos() < TARGET_NANOS);
     }
 
@@ -172,6 +172,10 @@ public final class ReadQueue {
     /** The server is filling its memory, so a backlog is no overload. From any thread. */
     void warming(long nowNanos) {
         warmUntilNanos = nowNanos + WARMING_NANOS;
+    }
+
+    boolean isWarming(long nowNanos) {
+        return nowNanos < warmUntilNanos;
     }
 
     /** Runs again the reads that were waiting for something. */
@@ -332,7 +336,7 @@ public final class ReadQueue {
     /** {@code backlogNanos}: for how long the read's queue has not been empty. */
     private void runUnlessLate(PendingRead next, long backlogNanos, long nowNanos) {
         boolean overloaded = backlogNanos > BURST_NANOS || nowNanos - lateNanos < BURST_NANOS;
-        boolean warming = nowNanos < warmUntilNanos;
+        boolean warming = isWarming(nowNanos);
         if (overloaded && !warming && next.laneKey() != PAGES && nowNanos - next.queuedNanos() > TARGET_NANOS) {
             lateNanos = nowNanos;
             next.caller().accept(refusal("this one waited over " + TARGET_NANOS / 1_000_000 + " ms behind others"));

@@ -111,6 +111,11 @@ public final class LoadEstimator {
         return residency.isWarming();
     }
 
+    /** See {@link Residency#isStarting}. */
+    public boolean isStarting() {
+        return residency.isStarting();
+    }
+
     /**
      * The longest wait of a write that does not show its range to be stuck. While an import's ranges are loaded, a write
      * may wait for each replica in turn.

@@ -234,6 +234,9 @@ class Query extends GroundRead<Piece> {
         }
         if (!(pageFull && useful) && !reply.getCold() && !ground.isEmpty() && stillOwes(ask)) {
             noteLeftOut(reply.getWhyLeftOut());
+            if (reply.getLoading()) {
+                noteLoading(ask);
+            }
             refusedBy(ask.peer, List.of());
         }
     }

@@ -72,6 +72,7 @@ public final class Residency implements ReplicaHost.Memory {
 
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean importing;
+    private boolean starting = true;
     private int reads;
 
     /** How many of an import's ranges are loaded at once while nobody waits for them. */
@@ -111,6 +112,11 @@ public final class Residency implements ReplicaHost.Memory {
         return (int) leftOnDisk.stream()
                 .filter(replica -> isLoadable(replica) || isAwaited(replica))
                 .count();
+    }
+
+    /** Whether the ranges that the server started with are still being loaded, as far as they fit. */
+    public boolean isStarting() {
+        return starting;
     }
 
     public void onLoaded(Runnable listener) {
@@ -263,6 +269,7 @@ public final class Residency implements ReplicaHost.Memory {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
         fill();
+        starting &= reads > 0 || !wanted.isEmpty();
         leftOnDisk.removeIf(replica -> replica.state().resident());
         readsForImport = leftOnDisk.isEmpty() ? 1 : readsForImport;
         if (allFit && leftOnDisk.stream().anyMatch(this::isAwaited)) {
@@ -270,7 +277,10 @@ public final class Residency implements ReplicaHost.Memory {
         }
     }
 
-    /** Of the ranges that fit, loads those that were used last. */
+    /**
+     * Of the ranges that fit, loads those that were used last. At a start where all fit the homes come last, since they
+     * serve by the row meanwhile, and searches wait for the ground.
+     */
     private void fill() {
         int free = (!allFit ? 1 : leftOnDisk.isEmpty() ? MAX_READS : readsForImport) - reads - wanted.size();
         if (free <= 0) {
@@ -278,7 +288,9 @@ public final class Residency implements ReplicaHost.Memory {
         }
         table.all().stream()
                 .filter(replica -> isLoadable(replica) && !isAwaited(replica) && !imported.containsKey(replica))
-                .sorted(Comparator.comparingLong(replica -> -replica.usedNanos))
+                .sorted(Comparator.comparing(
+                                (Replica replica) -> starting && allFit && replica.kind() == RangeKind.HOME)
+                        .thenComparingLong(replica -> -replica.usedNanos))
                 .limit(free)
                 .forEach(this::load);
     }

@@ -1,0 +1,92 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.server.Node;
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.sim.load.SimClient.Result;
+import dev.meander.wire.QueryReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that have restarted, and are slow to load their ranges. */
+class ColdStartScenarioTest {
+    private static final Point PLACE = new Point(48.85, 2.35);
+    private static final Question SEARCH = Question.search(new Area.Circle(PLACE, 1));
+
+    /** For longer than a client waits for an election, every replica leaves the ground out. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "1, false", "2, false"})
+    void aSearchOutwaitsReplicasOnlyIfTheyAreLoading(long seed, boolean loading) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.client.onFailure(_ -> {});
+        long loaded = stage.world.now() + 7 * SECONDS;
+        stage.cluster.network.setCensor(message -> message.hasQueryReply() && stage.world.now() < loaded
+                ? message.toBuilder()
+                        .setQueryReply(QueryReply.newBuilder().setLoading(loading))
+                        .build()
+                : message);
+
+        Result result = stage.client.readNow(SEARCH);
+
+        if (loading) {
+            assertThat(result.error()).isNull();
+            assertThat(result.hits()).hasSize(1);
+        } else {
+            assertThat(result.error()).hasMessageContaining("is unavailable");
+            assertThat(stage.world.now()).isLessThan(loaded);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void serversSayThatTheyAreLoadingUntilTheirGroundIsInMemory(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
+        List<Point> places =
+                IntStream.range(0, 20).mapToObj(i -> new Point(i, i)).toList();
+        for (int i = 0; i < places.size(); i++) {
+            stage.put(Stage.bike(i), places.get(i));
+            stage.split(Stage.key(Stage.bike(i), places.get(i)));
+        }
+        stage.world.runFor(12 * SECONDS);
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(false);
+            machine.drive.readNanos = 300 * MILLIS;
+        }
+        stage.cluster.machines.forEach(Machine::start);
+        List<QueryReply> replies = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasQueryReply()) {
+                replies.add(message.getQueryReply());
+            }
+            return message;
+        });
+        stage.world.runFor(SECONDS);
+        Node node = stage.cluster.machines.getFirst().node();
+        assertThat(node.isLoading()).isTrue();
+
+        List<Result> results = new ArrayList<>();
+        places.forEach(
+                place -> stage.client.read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, results::add));
+        stage.cluster.await("the answers", 30, () -> results.size() == places.size());
+
+        assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
+        assertThat(replies).anyMatch(QueryReply::getLoading);
+        stage.cluster.await("the end of loading", 60, () -> !node.isLoading());
+        assertThat(node.groundReplicas())
+                .isNotEmpty()
+                .allMatch(replica -> replica.state().resident());
+    }
+}
