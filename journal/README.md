@@ -91,6 +91,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. Machines of one or two cores use Shenandoah, and small heaps G1. |
 | [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |
 | [Fifteen million copies in 8 GB](full-size-memory.md) | UUIDs take 16 bytes, ranges get all that the heap can spare, and memory is freed in slices. |
+| [A cold start](cold-start.md) | Clients took a loading range for an outage. They now wait, and one full server restarts with no failed call. Loading is no faster, and pages as a stopgap lost again. |
 
 ## Damage and recovery
 
