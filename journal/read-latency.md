@@ -107,3 +107,25 @@ Nothing there is large. A range does not learn when the departure that pairs wit
 
 The client allocated about 28 KB an operation, of which 15 are the answer's own bytes. Those stay, because an `Answer` has no `close` and may be kept for good. Pooled buffers would need such a call, with wrong items as the
 penalty for misuse. Not built. The bench's collector pauses for 5 ms about every 2 s, which is 0.25% of the time.
+
+## Against 0.4.0, in turns
+
+Whole builds on 32 cores, so other changes share in these figures. [Performance](../docs/performance.md#the-main-job) has the method and every run. No call failed in either table, and no answer was wrong.
+
+| `thin`, three alternating runs | Query p50, ms | Query p99, ms | Server µs | Client µs |
+|---|---|---|---|---|
+| 0.4.0; the host withheld 92 s in the first | 2.18, 1.86, 1.90 | 7.8, 6.0, 5.9 | 635, 646, 614 | 98, 95, 93 |
+| e62c8004 | 0.51, 0.49, 0.49 | 3.1, 3.1, 2.6 | 717, 709, 712 | 147, 144, 144 |
+
+The tail halved, and its aim of 2.5 ms is **missed**. `busy`, on an idle machine:
+
+| One run each, at 108,000 a second | Query p50 / p99, ms | Write p50 / p99, ms | Server µs | Client µs |
+|---|---|---|---|---|
+| 0.4.0 | 1.59 / 6.43 | 30 / 93 | 75 | 30 |
+| e62c8004 | 0.40 / 2.24 | **52 / 118** | **115** | **56** |
+| The same, with the ground always waiting for its pulse | 0.37 / 1.71 | 46 / 102 | 112 | 56 |
+
+The queries' aim is met there. But **writes are slower and CPU is higher than in 0.4.0**: the servers take 53% more, where we had put the price of spreading at 14%. The cause is not isolated.
+
+Three alternating runs of `busy` with a5ffa74f gave no ratio, since the host withheld 416 to 1,130 s in five of the six. The sixth, of the new build, had 0.51 / 2.98 ms at 108,000, 1.35 / 9.9 at 180,000, and 6.4 / 59 with 129 failed calls at 240,000.
+So the highest rate shows no gain.

@@ -94,3 +94,25 @@ The loop of one of three servers at 21,600 writes a second, beside searches:
 
 An entry's command already stays bytes from the leader to the log. Flat batches could save a part of the 8%, and sockets on another thread a part of the 12% for two more hand-overs a hop. Neither was built. A factor of two needs
 fewer commits ([one entry for a move](anchors.md)), or ranges that apply beside the loop without its waiting for them.
+
+## Against 0.4.0, in turns
+
+Unlike the figures above, these are of whole builds in the peak mix, on 32 idle cores. [Performance](../docs/performance.md#the-main-job) has the method and every run. No call failed in either table, and no answer was wrong. Three servers:
+
+| One run each, at 108,000 a second | Query p50 / p99, ms | Write p50 / p99, ms | Server µs | Client µs |
+|---|---|---|---|---|
+| 0.4.0 | 1.59 / 6.43 | 30 / 93 | 75 | 30 |
+| e62c8004 | 0.40 / 2.24 | **52 / 118** | **115** | **56** |
+| The same, with the ground always waiting for its pulse | 0.37 / 1.71 | 46 / 102 | 112 | 56 |
+
+**Writes are slower and CPU is higher than in 0.4.0 at this load.** The cause is not isolated. **Skipping the ground's pulse shows no gain on 32 cores**: the run that waited was a little better for writes and for queries, against our expectation.
+
+Three alternating runs with a5ffa74f gave no ratio, since the host withheld 416 to 1,130 s in all but the new build's last. At 108,000, write p50 was 2,605, 92 and 60 ms for 0.4.0, and 561, 643 and 47 for the new build.
+That last run had 160 / 346 ms at 180,000, and 778 / 3,064 at 240,000, where the disturbed 0.4.0 just before it had 143 / 537 and 236 / 672.
+
+| 24 servers at 22,800 a second, three alternating runs | Write p50, ms | p99 | p99.9 | Server µs an operation |
+|---|---|---|---|---|
+| 0.4.0; the host withheld 92 s in the first | 11.3, 9.0, 7.3 | 28.2, 16.6, 14.3 | 61, 23, 20 | 635, 646, 614 |
+| e62c8004 | 7.4, 6.6, 5.9 | 17.9, 19.7, 19.5 | 30, 27, 29 | 717, 709, 712 |
+
+At thin load the median is shorter, the tail is longer in both quiet pairs, and the CPU that was to halve rose by 12%.
