@@ -37,6 +37,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -381,14 +382,21 @@ class HiddenWritesScenarioTest {
                 .isFalse();
     }
 
-    /** The partner loses power before it has saved its last sighting. Its reports after that name no pair. */
+    /**
+     * The partner loses power before it has saved its last sighting. Its reports after that name no pair. They may reach only a
+     * recorder that never heard of the pair.
+     */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aShownDeleteStaysThoughThePartnerHasRunAgainMeanwhile(boolean partnerLeads) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aShownDeleteStaysThoughThePartnerHasRunAgainMeanwhile(boolean partnerLeads, boolean oneRecorder) {
         begin(1, 12, true);
         stage.place(GROUND, List.of(otherIn(restored), otherIn(partner), otherIn(third)));
         keepHomeLedByPartner();
-        stage.lead(HOME, partnerLeads ? partner : restored);
+        Machine leader = partnerLeads ? partner : restored;
+        stage.lead(HOME, leader);
+        Machine recorder = otherIn(third);
+        Runnable mendLink = stage.cluster.network.separate(
+                List.of(leader.computer), oneRecorder ? List.of(recorder.computer) : List.of());
         third.stop(true);
         write(4 * SECONDS);
         assertThat(stage.client.readNow(Question.get(bike(written))).hits()).hasSize(1);
@@ -403,11 +411,15 @@ class HiddenWritesScenarioTest {
         world.runFor(10 * MILLIS);
         assertThat(isShownGone(bike(0))).isTrue();
         setBack(copy, heal);
+        mendLink.run();
         world.runFor(10 * SECONDS);
+        Runnable reconnect = cutOff(oneRecorder ? List.of(partner, recorder) : List.of());
         partner.start();
         Vouches.giveIfAsked(stage.cluster, partner);
         world.runFor(2 * SECONDS);
         partner.stop(true);
+        stage.cluster.network.resetLinks(1);
+        reconnect.run();
 
         List.of(restored, third).forEach(Machine::start);
         world.runFor(20 * SECONDS);

@@ -26,7 +26,7 @@ final class Answers {
 
     private final long self;
     private final Map<Long, Testimony> testimonies;
-    /** By sender, the copies of its reports that the recorders have. */
+    /** By sender, the copies of its reports that the recorders have. Each other sender had sighted this server. */
     private final Map<Long, List<PairReport>> reports;
 
     Answers(long self, Map<Long, Testimony> testimonies) {
@@ -94,9 +94,7 @@ final class Answers {
 
     /** Whether the sender's last report says that it has parted from the other, and the other's shows no later meeting. */
     private boolean reportsParting(long sender, long other) {
-        return lastWord(sender, other)
-                        .filter(peer -> peer.getParted() && (sender == self || peer.getSighted()))
-                        .isPresent()
+        return lastWord(sender, other).filter(PairReport.Peer::getParted).isPresent()
                 && lastWord(other, sender)
                         .filter(peer -> !peer.getParted()
                                 && peer.getSyncs() > lastOf(sender).getSyncs())
@@ -115,25 +113,12 @@ final class Answers {
         return reports.keySet().stream()
                 .filter(sender -> !answers(sender))
                 .map(this::lastOf)
-                .anyMatch(report ->
-                        (!lostPower || isOutlived(report)) && (hasOpenPair(report) || leavesPairUnsettled(report)));
+                .anyMatch(report -> (!lostPower || isOutlived(report)) && hasOpenPair(report));
     }
 
     private boolean hasOpenPair(PairReport report) {
         return report.getPeersList().stream()
                 .anyMatch(peer -> peer.getPartner() && !answers(peer.getNode()) && !hasEnded(report, peer));
-    }
-
-    /** Whether the sender stopped as one of a pair with this server, and has run since without sighting it. */
-    private boolean leavesPairUnsettled(PairReport last) {
-        return peerOf(last, self)
-                        .filter(peer -> !peer.getSighted() && !hasEnded(last, peer))
-                        .isPresent()
-                && reports.getOrDefault(last.getNode(), List.of()).stream()
-                        .anyMatch(copy -> peerOf(copy, self)
-                                .filter(peer ->
-                                        peer.getUnsettled() || (peer.getPartner() && copy.getBoot() != last.getBoot()))
-                                .isPresent());
     }
 
     /** Whether the partner has said, since the two were last in touch, that it has parted from the sender. */

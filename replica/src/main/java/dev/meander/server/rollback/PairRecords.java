@@ -10,11 +10,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * The last {@link PairReporter pair report} of each server that has sent this one any. A report that names a new partner is
@@ -50,7 +52,7 @@ final class PairRecords {
         if (known != null && known.getBoot() == report.getBoot() && known.getSerial() >= report.getSerial()) {
             return false;
         }
-        bySender.put(report.getNode(), known == null ? report : withUnsettledPairs(report, known));
+        bySender.put(report.getNode(), known == null ? report : withLastSightings(report, known));
         Set<Long> partners = partnersIn(report);
         Set<Long> before = known != null && known.getBoot() == report.getBoot() ? partnersIn(known) : Set.of();
         if (!before.containsAll(partners)) {
@@ -64,23 +66,35 @@ final class PairRecords {
         return true;
     }
 
-    /** A sighting from before the sender's start may lack its partner's last syncs, so it must not end their pair. */
-    private PairReport withUnsettledPairs(PairReport report, PairReport before) {
-        PairReport.Builder marked = report.toBuilder();
-        for (PairReport.Peer.Builder peer : marked.getPeersBuilderList()) {
-            peer.setUnsettled(!peer.getSighted()
-                    && Answers.peerOf(before, peer.getNode())
-                            .filter(was -> isPaired(report.getNode(), was))
-                            .isPresent());
+    /** What the sender said of a voter before it restarted stands until it has sighted that voter again. */
+    private PairReport withLastSightings(PairReport report, PairReport before) {
+        PairReport.Builder merged = report.toBuilder();
+        for (PairReport.Peer.Builder peer : merged.getPeersBuilderList()) {
+            if (!isFirstHand(peer)) {
+                lastSighting(asOfNow(before), peer.getNode()).ifPresent(peer::setLastSighted);
+            }
         }
-        return marked.build();
+        return merged.build();
     }
 
-    private boolean isPaired(long sender, PairReport.Peer peer) {
-        PairReport ofPeer = bySender.getOrDefault(peer.getNode(), PairReport.getDefaultInstance());
-        return peer.getPartner()
-                || peer.getUnsettled()
-                || (!peer.getParted() && partnersIn(ofPeer).contains(sender));
+    /** The last report whose sender had sighted the node, with that peer alone. It is this one, or one that this replaced. */
+    private static Optional<PairReport> lastSighting(PairReport report, long node) {
+        return Answers.peerOf(report, node)
+                .filter(peer -> isFirstHand(peer) || peer.hasLastSighted())
+                .map(peer -> isFirstHand(peer)
+                        ? report.toBuilder().clearPeers().addPeers(peer).build()
+                        : peer.getLastSighted());
+    }
+
+    private static boolean isFirstHand(PairReport.PeerOrBuilder peer) {
+        return peer.getSighted() || peer.getPartner();
+    }
+
+    /** Having run since a report came counts as outliving it. */
+    private PairReport asOfNow(PairReport report) {
+        return heardTicks.containsKey(report.getNode())
+                ? report.toBuilder().setOutlived(true).build()
+                : report;
     }
 
     private static Set<Long> partnersIn(PairReport report) {
@@ -121,17 +135,11 @@ final class PairRecords {
         return !outlived.isEmpty();
     }
 
-    /** The node's own report, and what each other report says of it. Having run since a report came counts as outliving it. */
+    /** The node's own report, and what each other server last said of it after sighting it. */
     List<PairReport> about(long node) {
         return bySender.values().stream()
-                .map(report -> report.toBuilder()
-                        .setOutlived(report.getOutlived() || heardTicks.containsKey(report.getNode()))
-                        .clearPeers()
-                        .addAllPeers(report.getPeersList().stream()
-                                .filter(peer -> report.getNode() == node || peer.getNode() == node)
-                                .toList())
-                        .build())
-                .filter(report -> report.getNode() == node || report.getPeersCount() > 0)
+                .map(this::asOfNow)
+                .flatMap(report -> report.getNode() == node ? Stream.of(report) : lastSighting(report, node).stream())
                 .toList();
     }
 

@@ -89,9 +89,15 @@ class AnswersTest {
     /** A sighting from before the partner's start may lack the last syncs of this server. */
     @Test
     void aPartnersPartingCountsOnlyIfItHadSightedThisServer() {
-        hold(5, parting(false));
+        record(5, parting(false));
         assertThat(aStoppedThirdSpeaks()).isFalse();
-        hold(5, parting(true));
+        record(5, parting(true));
+        assertThat(aStoppedThirdSpeaks()).isTrue();
+    }
+
+    @Test
+    void aPartingStandsThroughThePartnersRestarts() {
+        record(5, parting(true), parting(false).setBoot(1), parting(false).setBoot(2));
         assertThat(aStoppedThirdSpeaks()).isTrue();
     }
 
@@ -132,6 +138,16 @@ class AnswersTest {
                 .setSerial(serial)
                 .addPeers(
                         PairReport.Peer.newBuilder().setNode(SELF).setSyncs(50).setPartner(true));
+    }
+
+    private void record(long recorder, PairReport.Builder... reports) {
+        PairRecords records = new PairRecords(List.of());
+        for (PairReport.Builder report : reports) {
+            records.record(report.build());
+        }
+        testimonies.put(
+                recorder,
+                Testimony.newBuilder().addAllPairReports(records.about(SELF)).build());
     }
 
     private void hold(long recorder, PairReport.Builder report) {
