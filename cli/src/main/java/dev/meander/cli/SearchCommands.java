@@ -39,6 +39,12 @@ final class SearchCommands {
         private List<String> conditions = new ArrayList<>();
 
         @Option(
+                names = "--filter",
+                paramLabel = "CQL2",
+                description = "Likewise with AND, OR, NOT, IN, BETWEEN and IS NULL, such as \"size IN ('M','L')\".")
+        private List<String> filters = new ArrayList<>();
+
+        @Option(
                 names = {"-n", "--limit"},
                 paramLabel = "N",
                 description = "Only the nearest N, sorted.")
@@ -91,6 +97,9 @@ final class SearchCommands {
             Search search = layers.isEmpty() ? area() : area().layers(layers);
             for (String condition : conditions) {
                 search = search.where(condition);
+            }
+            for (String expression : filters) {
+                search = search.filter(expression);
             }
             search = limit != null ? search.nearest(limit) : sort ? search.sorted() : search;
             return after == null ? search : search.after(after);

@@ -11,6 +11,7 @@ import dev.meander.geo.Geo;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import dev.meander.protocol.Filter;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,6 +98,14 @@ public final class Search {
     /** Likewise, with a number, boolean or string that is taken as it is. Use this for values from users. */
     public Search where(String field, String operator, Object value) {
         return where(Checks.valid(() -> spec.criteria.where().and(field, operator, value)));
+    }
+
+    /**
+     * Only items that meet this expression too, in the basic text form of CQL2: {@code size IN ('M','L') AND (battery > ? OR docked = true)}.
+     * Each {@code ?} stands for the next of the values, which is a number, a boolean or a string, or within {@code IN (?)} a collection of those.
+     */
+    public Search filter(String expression, Object... values) {
+        return where(Checks.valid(() -> spec.criteria.where().andCql(expression, Arrays.asList(values))));
     }
 
     /** Only the nearest {@code limit} that match, sorted. */

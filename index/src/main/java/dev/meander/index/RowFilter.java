@@ -7,44 +7,59 @@ import java.util.List;
 
 /** A {@link Filter} made ready for blocks. It decides by their {@link Sketches}, and reads only the rows that those leave in doubt. */
 final class RowFilter {
+    private static final int COMPARISONS_PER_WORK = 16;
+
     private final Filter filter;
     private final List<Comparison> comparisons = new ArrayList<>(2);
+    private final boolean matchesBareRows;
+
+    /** For each comparison, and then for a match and for none: the rows that have come to it. */
+    private final long[] arrived;
+
+    private int work;
 
     RowFilter(Filter filter) {
         this.filter = filter;
-        filter.forEach((operator, entry, at, last) -> comparisons.add(new Comparison(operator, entry, at, last)));
+        this.matchesBareRows = filter.matches(Attributes.NONE, 0, 0);
+        this.arrived = new long[filter.size() + 2];
+        filter.forEach((operator, entry, at) -> comparisons.add(new Comparison(operator, entry, at)));
     }
 
-    /** Those of the candidate rows that match. */
+    /** Those of the candidate rows that match. A row in doubt goes on as if it had met the comparison, and is read at the end. */
     long select(Block block, long candidates) {
+        work += Block.FILTER_WORK;
         byte[] attributes = block.attributes;
         if (attributes == null) {
-            return 0;
+            return matchesBareRows ? candidates : 0;
         }
-        long rows = candidates;
-        long doubtful = comparisons.isEmpty() ? candidates : 0;
-        // Of the clause so far: the rows that may meet it, and those that surely do.
-        long possible = 0;
-        long sure = 0;
-        for (int i = 0; i < comparisons.size() && rows != 0; i++) {
-            Comparison comparison = comparisons.get(i);
-            long meeting = comparison.mayHold(block, attributes, rows);
-            possible |= meeting;
-            sure |= meeting & ~comparison.doubtful;
-            if (comparison.endsClause) {
-                rows &= possible;
-                doubtful |= possible & ~sure;
-                possible = 0;
-                sure = 0;
+        int size = filter.size();
+        long doubtful = size == 0 ? candidates : 0;
+        arrived[size] = 0;
+        arrived[0] = candidates;
+        for (int i = 0; i < size; i++) {
+            long rows = arrived[i];
+            if (rows != 0) {
+                Comparison comparison = comparisons.get(i);
+                long meeting = rows & comparison.mayHold(block, attributes, rows);
+                doubtful |= comparison.doubtful;
+                arrived[i] = 0;
+                arrived[filter.next(i, true)] |= meeting;
+                arrived[filter.next(i, false)] |= rows & ~meeting;
             }
         }
-        return (rows & ~doubtful) | AttributeColumn.select(attributes, block.size, rows & doubtful, filter);
+        doubtful &= arrived[size];
+        work += size / COMPARISONS_PER_WORK * (1 + Long.bitCount(doubtful));
+        return (arrived[size] & ~doubtful) | AttributeColumn.select(attributes, block.size, doubtful, filter);
+    }
+
+    /** So far, in the units of {@link Sieve#work}. */
+    int work() {
+        return work;
     }
 
     private final class Comparison {
         final Filter.Operator operator;
         final int at;
-        final boolean endsClause;
         final long[] name;
         final int code;
         final boolean number;
@@ -53,8 +68,7 @@ final class RowFilter {
         /** Of the last block: the rows on which {@link #mayHold} was not sure. */
         long doubtful;
 
-        Comparison(Filter.Operator operator, byte[] entry, int at, boolean endsClause) {
-            this.endsClause = endsClause;
+        Comparison(Filter.Operator operator, byte[] entry, int at) {
             this.operator = operator;
             this.at = at;
             this.name = Sketches.name(entry, at);
@@ -68,7 +82,12 @@ final class RowFilter {
             int column = Sketches.find(sketch, name);
             if (sketch == null || column < 0) {
                 doubtful = sketch != null && Sketches.isFull(sketch) ? candidates : 0;
-                return doubtful;
+                return operator == Filter.Operator.IS_NULL ? candidates : doubtful;
+            }
+            if (!operator.hasValue()) {
+                long present = sketch[column + Sketches.NUMBERS] | sketch[column + Sketches.OTHERS];
+                doubtful = 0;
+                return operator == Filter.Operator.IS_NULL ? ~present : present;
             }
             long comparable = candidates & sketch[column + (number ? Sketches.NUMBERS : Sketches.OTHERS)];
             long sure = when(Double.NaN, sketch[column + (number ? Sketches.OTHERS : Sketches.NUMBERS)]);

@@ -48,7 +48,7 @@ final class Selection {
 
     /** In the units of {@link Sieve#work}. None if every row counts: such a search is bounded by its limit. */
     int work() {
-        return work;
+        return rowFilter == null ? work : work + rowFilter.work();
     }
 
     /** Those of these children that may have rows that were not on earlier pages. Reads only the branch. */
@@ -70,11 +70,7 @@ final class Selection {
     }
 
     private long match(Block block, long rows) {
-        if (rowFilter == null) {
-            return rows;
-        }
-        work += Block.FILTER_WORK;
-        return rowFilter.select(block, rows);
+        return rowFilter == null ? rows : rowFilter.select(block, rows);
     }
 
     /** True only if no row of the child counts. */

@@ -67,15 +67,16 @@ final class Summaries {
     /** False only if no row matches. */
     static boolean mayMatch(long @Nullable [] summary, Filter filter) {
         if (summary == null) {
-            return filter.isEmpty();
+            return filter.matches(Attributes.NONE, 0, 0);
         }
         return claimsAll(summary) || filter.passes((operator, entry, at) -> mayHold(summary, operator, entry, at));
     }
 
     private static boolean mayHold(long[] summary, Filter.Operator operator, byte[] entry, int entryAt) {
         int at = find(summary, Attributes.nameHash(entry, entryAt));
-        if (at == summary.length) {
-            return false;
+        if (at == summary.length || !operator.hasValue()) {
+            // A summary does not say whether every row has a field.
+            return at < summary.length || operator == Filter.Operator.IS_NULL;
         }
         long others = summary[at + OTHERS];
         if (!Attributes.isNumber(entry, entryAt)) {
@@ -94,7 +95,7 @@ final class Summaries {
             case EQUAL -> least <= 0 && greatest >= 0;
             case NOT_EQUAL -> others != 0 || least != 0 || greatest != 0;
             case LESS, AT_MOST -> operator.holds(least);
-            case GREATER, AT_LEAST -> operator.holds(greatest);
+            default -> operator.holds(greatest);
         };
     }
 

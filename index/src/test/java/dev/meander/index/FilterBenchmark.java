@@ -1,6 +1,5 @@
 package dev.meander.index;
 
-import com.google.common.base.Splitter;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Degrees;
@@ -38,7 +37,20 @@ public final class FilterBenchmark {
         for (int i = 0; i < ITEMS; i++) {
             Item item = Item.of("bikes", "bike-" + i, 52 + random.nextDouble(), 13 + random.nextDouble(), i + 1, 40);
             String state = random.nextInt(2000) == 0 ? "broken" : "free";
-            ranges.put(withFields ? item.with(Map.of("battery", (double) random.nextInt(100), "state", state)) : item);
+            ranges.put(
+                    withFields
+                            ? item.with(Map.of(
+                                    "battery",
+                                    (double) random.nextInt(100),
+                                    "state",
+                                    state,
+                                    "kind",
+                                    "kind" + random.nextInt(20),
+                                    "opens",
+                                    random.nextInt(24),
+                                    "closes",
+                                    random.nextInt(24)))
+                            : item);
         }
         System.out.printf(
                 "%s fields: %.1f bytes and %.2f us an item%n",
@@ -53,8 +65,16 @@ public final class FilterBenchmark {
         bench.nearest("nearest 10", "", 0);
         bench.nearest("30% match", "battery>=70", 0);
         bench.nearest("2% match", "battery>=98", 0);
-        bench.nearest("free, 30% match", "state=free battery>=70", 0);
-        bench.nearest("0.05% match", "state=broken", 0);
+        bench.nearest("free, 30% match", "state='free' AND battery>=70", 0);
+        bench.nearest("0.05% match", "state='broken'", 0);
+        bench.nearest("12% match", "battery>=88", 0);
+        bench.nearest("one kind, 5%", "kind='kind1'", 0);
+        String kinds = "kind IN ('kind1','kind2','kind3','kind4','kind5')";
+        bench.nearest("five kinds, 25%", kinds, 0);
+        bench.nearest(
+                "five kinds, open, 12%",
+                kinds + " AND (opens <= 11 AND closes > 11 OR opens > 11 AND closes <= 11)", 0);
+        bench.nearest("250 values, 2%", "battery IN (" + "100,".repeat(248) + "1,2)", 0);
         bench.nearest("page 50", "", 500);
         bench.nearest("page 5000", "", 50_000);
         for (int vertices : new int[] {8, 100, 2000}) {
@@ -63,10 +83,7 @@ public final class FilterBenchmark {
     }
 
     private void nearest(String what, String conditions, int passed) {
-        Filter filter = Splitter.on(' ')
-                .omitEmptyStrings()
-                .splitToStream(conditions)
-                .reduce(Filter.ALL, Filter::and, (one, _) -> one);
+        Filter filter = conditions.isEmpty() ? Filter.ALL : Filter.ALL.andCql(conditions, List.of());
         ItemName name = Item.of("bikes", "b", 0, 0, 1, 0).name();
         // The radius of a circle that holds so many, in degrees of latitude.
         double degrees = Math.sqrt(passed * Degrees.cos(52.5) / (Math.PI * ITEMS));

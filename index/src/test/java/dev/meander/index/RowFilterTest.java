@@ -97,9 +97,26 @@ class RowFilterTest {
     }
 
     private Filter withCondition(Filter filter, int names) {
+        if (random.nextInt(3) == 0) {
+            List<Object> arguments = new ArrayList<>();
+            return filter.andCql(expression(3, names, arguments), arguments);
+        }
         return random.nextBoolean()
                 ? filter.and(name(names), pick(OPERATORS), pick(values))
                 : filter.and(name(names) + pick(OPERATORS) + pick(values));
+    }
+
+    private String expression(int depth, int names, List<Object> arguments) {
+        String not = random.nextInt(4) == 0 ? "NOT " : "";
+        if (depth > 0 && random.nextInt(4) > 0) {
+            return not + "(" + expression(depth - 1, names, arguments) + pick(List.of(" AND ", " OR "))
+                    + expression(depth - 1, names, arguments) + ")";
+        }
+        if (random.nextInt(5) == 0) {
+            return not + name(names) + " IS NULL";
+        }
+        arguments.add(pick(values));
+        return not + name(names) + pick(OPERATORS) + "?";
     }
 
     private void change(Block block, int names) {

@@ -323,7 +323,7 @@ public final class Attributes {
         throw new IllegalArgumentException("field " + name + " must be a number, true, false or a text");
     }
 
-    private static void checkName(String name) {
+    static void checkName(String name) {
         if (name.length() > MAX_NAME_BYTES) {
             throw new TooLargeException(
                     "a field's name is " + name.length() + " characters, over the limit of " + MAX_NAME_BYTES);

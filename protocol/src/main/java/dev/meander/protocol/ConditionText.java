@@ -52,7 +52,7 @@ record ConditionText(String field, Operator operator, List<Object> readings) {
     private static void checkUnquoted(String side) {
         if (JOINS.matcher(side).find()) {
             throw unless(
-                    "a condition tests one field, without AND or OR; give several conditions, which must all hold");
+                    "a condition tests one field, without AND or OR; give several conditions, which must all hold, or a filter");
         }
         if (side.startsWith("=") || side.startsWith("<") || side.startsWith(">")) {
             throw unless("a condition's operator is one of = != < <= > >=");

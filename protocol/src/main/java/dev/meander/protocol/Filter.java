@@ -2,34 +2,38 @@ package dev.meander.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /**
  * Conditions on an item's fields, all of which must hold. Immutable.
  *
- * <p>A filter is a conjunction of <em>clauses</em>, and a clause holds if any of its <em>comparisons</em> does. A comparison
- * has a value of one type. An item without the field meets no comparison on it, and a field of another type meets only
- * {@code !=}. Each comparison is laid out as its operator (1 byte, with a flag if its clause goes on) and an entry of
- * {@link Attributes}.
+ * <p>A filter is a list of <em>clauses</em>. Each is a <em>comparison</em>, or a group of clauses of which any or all must
+ * hold. There is no negation, so a comparison that holds never counts against an item. A comparison has a value of one
+ * type. An item without the field meets only {@code IS NULL}, and a field of another type only {@code !=} and
+ * {@code IS NOT NULL}.
+ *
+ * <pre>clause = operator (1 byte), an entry of {@link Attributes} | ANY_OF or ALL_OF (1), clauses, END (1)</pre>
+ *
+ * It runs as a packet filter does: each comparison leads to one of two later ones, so that none is made twice.
  */
 public final class Filter {
     public static final int MAX_CONDITIONS = 32;
+    public static final int MAX_COMPARISONS = 256;
 
     /** Has no conditions, so every item matches. */
     public static final Filter ALL = new Filter(new byte[0], 0);
 
     /** Matches every item that has a field or a deadline. It is one byte, and takes no further condition. */
-    public static final Filter ANY_ATTRIBUTE = new Filter(new byte[] {-1}, 0);
+    public static final Filter ANY_ATTRIBUTE = new Filter();
 
-    /** A condition's text has at most two readings. */
-    private static final int MAX_COMPARISONS = 2 * MAX_CONDITIONS;
+    static final byte ANY_OF = 0x40;
+    static final byte ALL_OF = 0x41;
+    static final byte END = 0x42;
 
-    /** In an operator's byte: the next comparison is of the same clause. */
-    private static final int OR_NEXT = 0x40;
+    private static final int MATCH = -1;
+    private static final int NO_MATCH = -2;
 
     /** The order is that of the wire. */
     public enum Operator {
@@ -38,11 +42,14 @@ public final class Filter {
         LESS("<"),
         AT_MOST("<="),
         GREATER(">"),
-        AT_LEAST(">=");
+        AT_LEAST(">="),
+        /** This and the next ignore their value. */
+        IS_NULL(" IS NULL"),
+        IS_NOT_NULL(" IS NOT NULL");
 
-        private static final Operator[] ALL = values();
+        static final Operator[] ALL = values();
 
-        private final String symbol;
+        final String symbol;
 
         Operator(String symbol) {
             this.symbol = symbol;
@@ -50,7 +57,7 @@ public final class Filter {
 
         static Operator of(String symbol) {
             for (Operator operator : ALL) {
-                if (operator.symbol.equals(symbol)) {
+                if (operator.symbol.equals(symbol) && operator.hasValue()) {
                     return operator;
                 }
             }
@@ -66,6 +73,26 @@ public final class Filter {
                 case AT_MOST -> difference <= 0;
                 case GREATER -> difference > 0;
                 case AT_LEAST -> difference >= 0;
+                case IS_NULL -> false;
+                case IS_NOT_NULL -> true;
+            };
+        }
+
+        public boolean hasValue() {
+            return this != IS_NULL && this != IS_NOT_NULL;
+        }
+
+        /** As in SQL, neither holds where the values cannot be compared. */
+        Operator negated() {
+            return switch (this) {
+                case EQUAL -> NOT_EQUAL;
+                case NOT_EQUAL -> EQUAL;
+                case LESS -> AT_LEAST;
+                case AT_MOST -> GREATER;
+                case GREATER -> AT_MOST;
+                case AT_LEAST -> LESS;
+                case IS_NULL -> IS_NOT_NULL;
+                case IS_NOT_NULL -> IS_NULL;
             };
         }
     }
@@ -75,24 +102,52 @@ public final class Filter {
         boolean passes(Operator operator, byte[] entry, int at);
     }
 
-    /** Is given a comparison as a {@link Test} is, and whether it is the last of its clause. */
+    /** Is given a comparison as a {@link Test} is. */
     public interface Visitor {
-        void visit(Operator operator, byte[] entry, int at, boolean last);
+        void visit(Operator operator, byte[] entry, int at);
+    }
+
+    private static final class Comparison {
+        final Operator operator;
+        final int at;
+        int ifTrue = MATCH;
+        int ifFalse = NO_MATCH;
+
+        Comparison(Operator operator, int at) {
+            this.operator = operator;
+            this.at = at;
+        }
     }
 
     private final byte[] bytes;
+    private final Comparison[] comparisons;
 
     /** How many have been added with {@code and}. */
     private final int conditions;
 
+    private Filter() {
+        this.bytes = new byte[] {-1};
+        this.comparisons = new Comparison[0];
+        this.conditions = 0;
+    }
+
     private Filter(byte[] bytes, int conditions) {
         this.bytes = bytes;
         this.conditions = conditions;
+        List<Comparison> linked = new ArrayList<>();
+        if (linkGroup(0, ALL_OF, 0, linked) != bytes.length) {
+            throw malformed();
+        }
+        redirect(linked, MATCH, linked.size());
+        redirect(linked, NO_MATCH, linked.size() + 1);
+        this.comparisons = linked.toArray(new Comparison[0]);
     }
 
     /** Throws {@link IllegalArgumentException} if it is malformed or too long. */
     public static Filter of(ByteString wire) {
-        return wire.isEmpty() ? ALL : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : checked(wire.toByteArray());
+        return wire.isEmpty()
+                ? ALL
+                : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : new Filter(wire.toByteArray(), 0);
     }
 
     /**
@@ -101,28 +156,29 @@ public final class Filter {
      */
     public Filter and(String condition) {
         ConditionText text = ConditionText.parse(condition);
-        return and(text.field(), text.operator(), text.readings());
+        // The readings differ in type, so the one of the field's type decides: the others meet !=, and nothing else.
+        return and(Clause.group(
+                text.operator() == Operator.NOT_EQUAL ? ALL_OF : ANY_OF,
+                text.readings().stream()
+                        .map(reading -> Clause.comparison(text.field(), text.operator(), reading))
+                        .toList()));
     }
 
     /** With a condition whose value has only its own type. */
     public Filter and(String field, String symbol, Object value) {
-        return and(field, Operator.of(symbol), List.of(value));
+        return and(Clause.comparison(field, Operator.of(symbol), value));
     }
 
-    /** The readings differ in type, so that the one of the field's type decides: the others meet {@code !=}, and nothing else. */
-    @SuppressWarnings("EnumOrdinal")
-    private Filter and(String field, Operator operator, List<Object> readings) {
+    /** With an expression in CQL2's text form, in which each {@code ?} stands for the next of the values. */
+    public Filter andCql(String expression, List<?> values) {
+        return and(CqlParser.parse(expression, values));
+    }
+
+    private Filter and(Clause clause) {
         if (conditions == MAX_CONDITIONS) {
-            throw tooMany();
+            throw new TooLargeException("a call has at most " + MAX_CONDITIONS + " conditions");
         }
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        out.writeBytes(bytes);
-        for (int i = 0; i < readings.size(); i++) {
-            boolean orNext = operator != Operator.NOT_EQUAL && i + 1 < readings.size();
-            out.write(operator.ordinal() | (orNext ? OR_NEXT : 0));
-            out.writeBytes(Attributes.entry(field, readings.get(i)));
-        }
-        return new Filter(out.toByteArray(), conditions + 1);
+        return new Filter(toWire().concat(clause.within(ALL_OF)).toByteArray(), conditions + 1);
     }
 
     public boolean isEmpty() {
@@ -139,7 +195,7 @@ public final class Filter {
 
     /** Whether the item with these {@link Attributes} meets every condition. */
     public boolean matches(byte[] attributes, int from, int to) {
-        return passes((operator, entry, at) -> holds(at, attributes, from, to)) && (from < to || isEmpty());
+        return size() == 0 ? isEmpty() || from < to : passes((operator, entry, at) -> holds(at, attributes, from, to));
     }
 
     /** Likewise for the one comparison that a {@link Test} is given this offset for. */
@@ -148,82 +204,90 @@ public final class Filter {
         while (at < to && !Attributes.haveSameName(bytes, comparison, attributes, at)) {
             at = Attributes.next(attributes, at);
         }
-        return at < to && operator(comparison).holds(Attributes.compareValues(attributes, at, bytes, comparison));
+        Operator operator = Operator.ALL[bytes[comparison - 1]];
+        return at < to
+                ? operator.holds(Attributes.compareValues(attributes, at, bytes, comparison))
+                : operator == Operator.IS_NULL;
     }
 
-    /** Whether each clause has a comparison that passes the test. */
+    /** Whether it holds if just those comparisons do that pass the test. */
     public boolean passes(Test test) {
-        boolean met = false;
-        for (int at = 1; at < bytes.length; at = Attributes.next(bytes, at) + 1) {
-            met = met || test.passes(operator(at), bytes, at);
-            if (isLast(at)) {
-                if (!met) {
-                    return false;
-                }
-                met = false;
-            }
+        int index = 0;
+        while (index < comparisons.length) {
+            index = next(index, test.passes(comparisons[index].operator, bytes, comparisons[index].at));
         }
-        return true;
+        return index == comparisons.length;
     }
 
+    /** The number of comparisons. */
+    public int size() {
+        return comparisons.length;
+    }
+
+    /** The index of the comparison to make after this one: {@link #size} for a match, and one more for none. */
+    public int next(int index, boolean held) {
+        return held ? comparisons[index].ifTrue : comparisons[index].ifFalse;
+    }
+
+    /** In the order of their indexes. */
     public void forEach(Visitor visitor) {
-        for (int at = 1; at < bytes.length; at = Attributes.next(bytes, at) + 1) {
-            visitor.visit(operator(at), bytes, at, isLast(at));
+        for (Comparison comparison : comparisons) {
+            visitor.visit(comparison.operator, bytes, comparison.at);
         }
     }
 
-    /** The comparisons of each clause, each as the wire form of a filter of its own. */
-    List<List<ByteString>> clauses() {
-        List<List<ByteString>> clauses = new ArrayList<>();
-        List<ByteString> clause = new ArrayList<>();
-        forEach((operator, entry, at, last) -> {
-            byte[] comparison = Arrays.copyOfRange(entry, at - 1, Attributes.next(entry, at));
-            comparison[0] &= (byte) ~OR_NEXT;
-            clause.add(UnsafeByteOperations.unsafeWrap(comparison));
-            if (last) {
-                clauses.add(List.copyOf(clause));
-                clause.clear();
-            }
-        });
-        return clauses;
+    List<Clause> clauses() {
+        return size() == 0 ? List.of() : Clause.split(toWire());
     }
 
-    /** The conditions, with one reading of each. */
     @Override
     public String toString() {
-        StringJoiner all = new StringJoiner(" and ");
-        forEach((operator, entry, at, last) -> {
-            if (last) {
-                all.add(Attributes.name(entry, at) + operator.symbol + Attributes.value(entry, at));
-            }
-        });
-        return all.toString();
+        return clauses().stream().map(Clause::toString).collect(Collectors.joining(" and "));
     }
 
-    private Operator operator(int comparison) {
-        return Operator.ALL[bytes[comparison - 1] & ~OR_NEXT];
-    }
-
-    private boolean isLast(int comparison) {
-        return (bytes[comparison - 1] & OR_NEXT) == 0;
-    }
-
-    private static Filter checked(byte[] bytes) {
-        int count = 0;
-        for (int at = 0; at < bytes.length; at = Attributes.next(bytes, at + 1)) {
-            if (++count > MAX_COMPARISONS) {
-                throw tooMany();
-            }
-            Attributes.checkEntry(bytes, at + 1, false);
-            boolean dangling = (bytes[at] & OR_NEXT) != 0 && Attributes.next(bytes, at + 1) == bytes.length;
-            if (bytes[at] < 0 || (bytes[at] & ~OR_NEXT) >= Operator.ALL.length || dangling) {
-                throw new IllegalArgumentException("malformed condition");
-            }
+    /** Checks the clauses of a group, and adds their comparisons. Returns where the last one ends. */
+    private int linkGroup(int from, byte kind, int depth, List<Comparison> linked) {
+        int at = from;
+        for (int previous = linked.size(); at < bytes.length && bytes[at] != END; ) {
+            redirect(linked.subList(previous, linked.size()), kind == ALL_OF ? MATCH : NO_MATCH, linked.size());
+            previous = linked.size();
+            at = linkClause(at, depth, linked);
         }
-        return new Filter(bytes, 0);
+        return at;
     }
 
-    private static TooLargeException tooMany() {
-        return new TooLargeException("a call has at most " + MAX_CONDITIONS + " conditions");
+    private int linkClause(int at, int depth, List<Comparison> linked) {
+        if (linked.size() == MAX_COMPARISONS || depth == MAX_COMPARISONS) {
+            throw tooManyComparisons();
+        }
+        if (bytes[at] == ANY_OF || bytes[at] == ALL_OF) {
+            int end = linkGroup(at + 1, bytes[at], depth + 1, linked);
+            if (end == at + 1 || end == bytes.length) {
+                throw malformed();
+            }
+            return end + 1;
+        }
+        if (bytes[at] < 0 || bytes[at] >= Operator.ALL.length) {
+            throw malformed();
+        }
+        Attributes.checkEntry(bytes, at + 1, false);
+        linked.add(new Comparison(Operator.ALL[bytes[at]], at + 1));
+        return Attributes.next(bytes, at + 1);
+    }
+
+    private static void redirect(List<Comparison> some, int from, int to) {
+        for (Comparison comparison : some) {
+            comparison.ifTrue = comparison.ifTrue == from ? to : comparison.ifTrue;
+            comparison.ifFalse = comparison.ifFalse == from ? to : comparison.ifFalse;
+        }
+    }
+
+    static TooLargeException tooManyComparisons() {
+        return new TooLargeException("the conditions of a call have at most " + MAX_COMPARISONS
+                + " comparisons, counting each value of an IN");
+    }
+
+    private static IllegalArgumentException malformed() {
+        return new IllegalArgumentException("malformed condition");
     }
 }

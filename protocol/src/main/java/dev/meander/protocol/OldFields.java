@@ -8,11 +8,12 @@ import dev.meander.wire.MessageOrBuilder;
 import dev.meander.wire.WireItem;
 import dev.meander.wire.Write;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fields and conditions beside release 0.4.0, which has no {@link Long} and no alternatives in a {@link Filter}. It would
+ * Fields and conditions beside release 0.4.0, which has no {@link Long} and only plain comparisons in a {@link Filter}. It would
  * misread the bytes of a long, and it rounds the whole numbers that it is given to doubles. All of this class goes when
  * {@link Protocol#SINCE_0_5} is the oldest version.
  */
@@ -82,9 +83,11 @@ public final class OldFields {
         if (clusterVersion >= Protocol.SINCE_0_5) {
             return any(write, OldFields::mayBeRounded) ? UPGRADE_CLIENT : null;
         }
-        int[] clauses = {0};
-        Filter.of(write.getWhere()).forEach((operator, entry, at, last) -> clauses[0] += last ? 1 : 0);
-        if (clauses[0] > Filter.MAX_CONDITIONS) {
+        List<Clause> clauses = Filter.of(write.getWhere()).clauses();
+        if (!clauses.stream().allMatch(OldFields::canNarrow)) {
+            return "such a filter on a write needs cluster version 3; run `meander upgrade`";
+        }
+        if (clauses.size() > Filter.MAX_CONDITIONS) {
             return "so many conditions with != need cluster version 3; run `meander upgrade`";
         }
         return any(write, Attributes::isLong) ? UPGRADE_CLUSTER : null;
@@ -121,23 +124,31 @@ public final class OldFields {
 
     /**
      * Keeps one comparison of each clause: the first that an item with these attributes meets, or else the last, which is how
-     * 0.4.0 reads a condition's text.
+     * 0.4.0 reads a condition's text. A clause that is more than such alternatives stays, so that 0.4.0 refuses it.
      */
     public static ByteString withoutAlternatives(ByteString where, ByteString attributes) {
         return mapClauses(
-                where,
-                clause -> clause.stream()
-                        .filter(comparison -> Filter.of(comparison).matches(attributes))
-                        .findFirst()
-                        .orElse(clause.get(clause.size() - 1)));
+                where, clauses -> clauses.map(clause -> canNarrow(clause) ? narrowed(clause, attributes) : clause));
+    }
+
+    private static boolean canNarrow(Clause clause) {
+        return clause.alternatives().stream().allMatch(Clause::isPlain);
+    }
+
+    private static Clause narrowed(Clause clause, ByteString attributes) {
+        List<Clause> alternatives = clause.alternatives();
+        return alternatives.stream()
+                .filter(comparison -> Filter.of(comparison.wire()).matches(attributes))
+                .findFirst()
+                .orElse(alternatives.get(alternatives.size() - 1));
     }
 
     private static ByteString plainClauses(ByteString where) {
-        return mapClauses(where, clause -> clause.size() == 1 ? clause.get(0) : ByteString.EMPTY);
+        return mapClauses(where, clauses -> clauses.filter(Clause::isPlain).limit(Filter.MAX_CONDITIONS));
     }
 
-    private static ByteString mapClauses(ByteString where, Function<List<ByteString>, ByteString> mapping) {
-        List<List<ByteString>> clauses;
+    private static ByteString mapClauses(ByteString where, UnaryOperator<Stream<Clause>> mapping) {
+        List<Clause> clauses;
         try {
             clauses = Filter.of(where).clauses();
         } catch (IllegalArgumentException malformed) {
@@ -146,7 +157,8 @@ public final class OldFields {
         }
         return clauses.isEmpty()
                 ? where
-                : ByteString.copyFrom(clauses.stream().map(mapping).toList());
+                : ByteString.copyFrom(
+                        mapping.apply(clauses.stream()).map(Clause::wire).toList());
     }
 
     /** Later clients send each such number as a long. */
@@ -194,7 +206,7 @@ public final class OldFields {
 
     private static boolean any(Filter filter, EntryTest test) {
         boolean[] found = {false};
-        filter.forEach((operator, entry, at, last) -> found[0] |= test.passes(entry, at));
+        filter.forEach((operator, entry, at) -> found[0] |= test.passes(entry, at));
         return found[0];
     }
 

@@ -60,6 +60,9 @@ final class SearchCalls {
         for (String condition : target.all("where")) {
             search = search.where(condition);
         }
+        for (String expression : target.all("filter")) {
+            search = search.filter(expression);
+        }
         return search;
     }
 

@@ -65,8 +65,8 @@ final class ReadCheck {
             throw timeline.violation("stale item", item + " came back: " + read);
         }
         boolean meets = question.terms().where().stream()
-                .allMatch(
-                        clause -> clause.holds(Optional.ofNullable(item.fields().get(clause.field()))));
+                .allMatch(clause ->
+                        clause.holds(name -> Optional.ofNullable(item.fields().get(name))));
         if (!meets || !mayCount(Name.of(item), new Point(item.lat(), item.lon()))) {
             throw timeline.violation("nothing outside", item + " came back: " + read);
         }

@@ -1,5 +1,6 @@
 package dev.meander.sim.check;
 
+import com.google.common.collect.Sets;
 import dev.meander.client.Item;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +82,18 @@ final class State {
     }
 
     boolean mayMeet(List<Clause> where) {
-        return where.stream().allMatch(clause -> field(clause.field()).stream().anyMatch(clause::holds));
+        return where.isEmpty() || verdicts(where).anyMatch(met -> met);
     }
 
     boolean mustMeet(List<Clause> where) {
-        return where.stream().allMatch(clause -> field(clause.field()).stream().allMatch(clause::holds));
+        return where.isEmpty() || verdicts(where).allMatch(met -> met);
+    }
+
+    /** For each combination of the values that its fields may have. */
+    private Stream<Boolean> verdicts(List<Clause> where) {
+        return Sets.cartesianProduct(Change.FIELDS.stream().map(this::field).toList()).stream()
+                .map(held ->
+                        where.stream().allMatch(clause -> clause.holds(name -> held.get(Change.FIELDS.indexOf(name)))));
     }
 
     boolean mayBe(Item item, boolean withValue) {

@@ -386,7 +386,9 @@ public final class SimClient {
         search = question.limit() > 0 ? search.nearest(question.limit()) : search;
         Read.Terms terms = question.terms();
         for (Clause clause : terms.where()) {
-            search = search.where(clause.field(), clause.operator(), clause.value());
+            search = clause.isComparison()
+                    ? search.where(clause.field(), clause.operator(), clause.value())
+                    : search.filter(clause.toString());
         }
         search = terms.from() == null
                 ? search

@@ -235,8 +235,22 @@ public final class Workload {
     private List<Clause> where(double share) {
         return Change.FIELDS.stream()
                 .filter(field -> world.chance(share))
-                .map(field -> new Clause(field, world.pick(List.of("=", "!=", "<", "<=", ">", ">=")), valueOf(field)))
+                .map(this::comparison)
                 .toList();
+    }
+
+    private Clause comparison(String field) {
+        return new Clause(field, world.pick(List.of("=", "!=", "<", "<=", ">", ">=")), valueOf(field));
+    }
+
+    private Clause filter(int depth) {
+        String field = world.pick(Change.FIELDS);
+        if (depth == 0 || world.chance(0.2)) {
+            return world.chance(0.2) ? new Clause(field, Clause.IS_NULL, "") : comparison(field);
+        }
+        return world.chance(0.25)
+                ? Clause.of("NOT", List.of(filter(depth - 1)))
+                : Clause.of(world.pick(List.of("AND", "OR")), List.of(filter(depth - 1), filter(depth - 1)));
     }
 
     private Edit drift(Name name) {
@@ -297,7 +311,10 @@ public final class Workload {
                 : LAYERS.stream().filter(layer -> world.chance(0.5)).toList();
         boolean values = world.chance(0.85);
         Area area = world.chance(0.12) ? town.box() : world.chance(0.12) ? town.shape() : town.circle();
-        Terms terms = new Terms(where(0.3), area instanceof Area.Circle ? null : town.place(), null);
+        Terms terms = new Terms(
+                world.chance(0.2) ? List.of(filter(3)) : where(0.3),
+                area instanceof Area.Circle ? null : town.place(),
+                null);
         int roll = world.random().nextInt(100);
         if (roll < 10) {
             return Question.get(world.pick(world.chance(0.5) ? bouncers : drifters).name);
