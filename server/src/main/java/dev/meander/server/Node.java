@@ -138,7 +138,6 @@ public final class Node {
         this.queries = new Queries(shared, replicas);
         this.reads = queries.serviceOn(loop, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
-        this.feeds = new HistoryService(shared, replicas);
         this.steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
@@ -150,6 +149,7 @@ public final class Node {
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host);
+        this.feeds = new HistoryService(shared, replicas, cluster::call);
         this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
     }

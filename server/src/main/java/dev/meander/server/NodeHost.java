@@ -26,6 +26,7 @@ import dev.meander.wire.Order;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
+import dev.meander.wire.Timeline;
 import dev.meander.wire.WritableGround;
 import java.util.Collection;
 import java.util.List;
@@ -262,6 +263,11 @@ final class NodeHost implements Host {
     @Override
     public ExpectedImport expectedImport() {
         return controlState().map(ControlState::expected).orElse(ExpectedImport.getDefaultInstance());
+    }
+
+    @Override
+    public List<Timeline> timelines() {
+        return controlState().map(state -> state.lineage().timelines()).orElse(List.of());
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Following;
@@ -26,7 +27,6 @@ import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
 class FeedScenarioTest {
@@ -219,14 +221,73 @@ class FeedScenarioTest {
 
     @Test
     void soDoRestoredDisksThatNeedNoRecovery() {
-        Follower follower = followPastARestore(0);
-        follower.catchUp();
+        assertThat(followPastARestore(0).catchUp()).hasMessageContaining("restored");
+    }
 
-        KnownIssue.shows(
-                "told of the restore",
-                () -> assertThat(follower.hasExpired())
-                        .as("told of the restore")
-                        .isTrue());
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20 * SECONDS})
+    void soDoesASecondRestoreOfTheSameDisks(long apartNanos) {
+        Stage stage = new Stage(1, 3, Map.of());
+        Map<Machine, DiskImage> copies = copyDisks(stage, apartNanos, () -> {});
+        restore(stage, copies);
+        Follower follower = follow(stage, false);
+        stage.put(bike(0), PARIS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+        follow(stage, false);
+
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void andACursorFromWithinTheBarrierThatIsAheadOfTheRestoredClocks() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Follower follower = follow(stage, false);
+        new BarrierCommands(stage.cluster).begin(200);
+        assertThat(follower.catchUp()).isNull();
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        restartAll(stage);
+        stage.world.runFor(100 * SECONDS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+        stage.put(bike(0), PARIS);
+
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void butNotOneFromBeforeTheBarrier() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0, () -> {});
+        stage.put(bike(0), PARIS);
+        restore(stage, copies);
+        stage.put(bike(1), PARIS);
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().replay()).containsOnlyKeys(bike(1));
+    }
+
+    @Test
+    void barriersAndRestartsWithinThemEndNoCursor() {
+        Stage stage = twoCities(15, 6, NO_MERGES);
+        Follower quick = follow(stage, false);
+        Follower slow = follow(stage, false);
+        for (int i = 0; i < 3; i++) {
+            copyDisks(stage, 0, () -> {
+                assertThat(quick.catchUp()).isNull();
+                restartAll(stage);
+                assertThat(quick.catchUp()).isNull();
+            });
+            bounce(stage, 1);
+            assertThat((i == 0 ? slow : quick).catchUp()).isNull();
+        }
+
+        assertThat(slow.catchUp()).isNull();
+        assertThat(slow.given().changes).hasSize(6).isEqualTo(quick.given().changes);
+        stage.finish();
     }
 
     @Test
@@ -318,26 +379,52 @@ class FeedScenarioTest {
     private static Follower followPastARestore(long apartNanos) {
         Stage stage = new Stage(1, 3, Map.of());
         Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, apartNanos, () -> {});
+        stage.put(bike(0), PARIS);
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(1);
+
+        restore(stage, copies);
+        assertThat(call(stage, BIKES.fromSnapshot()).changes()).isEmpty();
+        return follower;
+    }
+
+    /** Within a barrier, which ends once the task has run. */
+    private static Map<Machine, DiskImage> copyDisks(Stage stage, long apartNanos, Runnable afterwards) {
         BarrierCommands script = new BarrierCommands(stage.cluster);
         long barrier = script.begin(200);
+        Map<Machine, DiskImage> copies = copyDisks(stage, apartNanos);
+        afterwards.run();
+        script.end(barrier);
+        return copies;
+    }
+
+    private static Map<Machine, DiskImage> copyDisks(Stage stage, long apartNanos) {
         stage.world.runFor(2 * SECONDS);
         Map<Machine, DiskImage> copies = new LinkedHashMap<>();
         for (Machine machine : stage.cluster.machines) {
             copies.put(machine, machine.drive.image.copy());
             stage.world.runFor(apartNanos);
         }
-        script.end(barrier);
-        stage.put(bike(0), PARIS);
-        assertThat(follower.catchUp()).isNull();
-        assertThat(follower.given().changes).hasSize(1);
+        return copies;
+    }
 
+    /** Until writes go on. */
+    private static void restore(Stage stage, Map<Machine, DiskImage> copies) {
         stage.cluster.machines.forEach(machine -> machine.stop(true));
-        copies.forEach(Machine::restore);
+        copies.forEach((machine, copy) -> machine.restore(copy.copy()));
         stage.cluster.machines.forEach(Machine::start);
         stage.world.runFor(20 * SECONDS);
         new Operator(stage.cluster).recover();
-        assertThat(call(stage, BIKES.fromSnapshot()).changes()).isEmpty();
-        return follower;
+        if (Barriers.isInForce(stage.cluster.rangeOf(IN_PARIS))) {
+            new BarrierCommands(stage.cluster).end(0);
+        }
+    }
+
+    private static void restartAll(Stage stage) {
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
     }
 
     private static void bounce(Stage stage, int times) {

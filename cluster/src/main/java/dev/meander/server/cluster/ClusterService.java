@@ -70,6 +70,11 @@ public final class ClusterService {
         return membership.bootstrap().hear(link, request);
     }
 
+    /** For this server's own requests to the control range. Gets exactly one reply, possibly before it returns. */
+    public void call(ControlRequest request, Consumer<Message> onReply) {
+        route.call(request, onReply);
+    }
+
     public void handle(Link link, Message message) {
         ControlRequest request = message.getControl();
         Consumer<Message> reply = answer -> {
@@ -107,7 +112,7 @@ public final class ClusterService {
             case STATUS -> Link.Access.READ;
             case LAYOUT -> Link.Access.WRITE;
             case DRAIN, UPGRADE -> Link.Access.ADMIN;
-            case JOIN, REPORT, ORDERS, BODY_NOT_SET -> Link.Access.PEER;
+            case JOIN, REPORT, TIMELINE, ORDERS, BODY_NOT_SET -> Link.Access.PEER;
         };
     }
 

@@ -10,6 +10,7 @@ import dev.meander.placement.Policy;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Versions;
 import dev.meander.server.base.ClusterVersion;
+import dev.meander.server.range.history.Lineage;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -26,6 +27,8 @@ import dev.meander.wire.Report;
 import dev.meander.wire.ReportReply;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
+import dev.meander.wire.Timeline;
+import dev.meander.wire.TimelineReply;
 import dev.meander.wire.WireKey;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,7 @@ final class Controller {
             case DRAIN -> drain(request.getDrain(), reply);
             case UPGRADE -> reply.accept(upgrade.answer());
             case LAYOUT -> layout(request.getLayout(), reply);
+            case TIMELINE -> timelines(request.getTimeline(), reply);
             case ORDERS, BODY_NOT_SET ->
                 reply.accept(failed(Failure.Code.INVALID, "not a request that the control range knows"));
         }
@@ -152,6 +156,18 @@ final class Controller {
         }
         rangeTracker.record(report, planning.importing());
         return answered(ControlReply.newBuilder().setReport(reply));
+    }
+
+    /** Always logged, since a deposed leader may lack the latest. */
+    private void timelines(Timeline wanted, Consumer<Message> reply) {
+        long rise = host.loop().random().nextLong(1, Lineage.MAX_RISE);
+        host.propose(
+                Command.newBuilder().setTimeline(wanted.toBuilder().setId(rise)),
+                applied -> reply.accept(
+                        applied
+                                ? answered(ControlReply.newBuilder()
+                                        .setTimelines(TimelineReply.newBuilder().addAllTimelines(host.timelines())))
+                                : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader")));
     }
 
     /** Answers once the wanted state is committed, and no other is on its way. */

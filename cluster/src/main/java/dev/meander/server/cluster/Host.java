@@ -18,6 +18,7 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
+import dev.meander.wire.Timeline;
 import dev.meander.wire.WritableGround;
 import java.util.Collection;
 import java.util.List;
@@ -115,6 +116,9 @@ public interface Host {
 
     /** Replicated like the roster. */
     ClockLead clockLead();
+
+    /** Replicated like the roster. */
+    List<Timeline> timelines();
 
     /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
     void propose(Command.Builder command, Consumer<Boolean> applied);

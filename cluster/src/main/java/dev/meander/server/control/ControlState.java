@@ -2,6 +2,7 @@ package dev.meander.server.control;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.server.range.history.Lineage;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.ClockLead;
@@ -16,19 +17,21 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The roster of servers, the bulk import that is expected and the wall clocks' lead: all that the control range
- * replicates. It has no rows, and never splits.
+ * The roster of servers, the bulk import that is expected, the timelines and the wall clocks' lead: all that the
+ * control range replicates. It has no rows, and never splits.
  */
 public final class ControlState implements RangeState {
     private final ClusterMap map;
     private final Map<Long, Server> roster = new LinkedHashMap<>();
     private ExpectedImport expected;
     private ClockLead clockLead;
+    private Lineage lineage;
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
         expected = meta.getExpected();
         clockLead = meta.getClockLead();
+        lineage = new Lineage(meta.getTimelinesList());
         meta.getRosterList().forEach(this::put);
     }
 
@@ -44,10 +47,16 @@ public final class ControlState implements RangeState {
         return clockLead;
     }
 
+    public Lineage lineage() {
+        return lineage;
+    }
+
     @Override
     public @Nullable Object apply(Command command, Changes changes) {
         if (command.hasClockLead()) {
             clockLead = command.getClockLead();
+        } else if (command.hasTimeline()) {
+            lineage = lineage.reaching(command.getTimeline());
         } else if (!command.hasExpect()) {
             enroll(command.getEnroll());
         } else if (command.getExpect().getCellsCount() > 0) {
@@ -74,8 +83,10 @@ public final class ControlState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        RangeMeta.Builder meta =
-                RangeMeta.newBuilder().addAllRoster(roster.values()).setExpected(expected);
+        RangeMeta.Builder meta = RangeMeta.newBuilder()
+                .addAllRoster(roster.values())
+                .setExpected(expected)
+                .addAllTimelines(lineage.timelines());
         return (clockLead.getTimeMs() == 0 ? meta : meta.setClockLead(clockLead)).build();
     }
 

@@ -13,6 +13,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.history.Coverage;
+import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HistoryCoverage.Tenure;
@@ -20,6 +21,7 @@ import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepRequest;
+import dev.meander.wire.Timeline;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ final class Extent {
 
     /** Complete but for its records. */
     final HistoryReply.Builder reply = HistoryReply.newBuilder();
+
+    /** How far the reply's timeline must have come. */
+    final Timeline.Builder reached = Timeline.newBuilder();
 
     private final Services services;
     private final Replicas replicas;
@@ -136,6 +141,9 @@ final class Extent {
                 .setNewest(Math.max(reply.getNewest(), last))
                 .setEpoch(Math.max(
                         reply.getEpoch(), Ids.epochOf(replica.descriptor().getGeneration())));
+        reached.setBarrierStage(Math.max(reached.getBarrierStage(), Barriers.stageOf(replica.descriptor())))
+                .setRecoveryEpoch(reply.getEpoch())
+                .setTime(Math.max(reached.getTime(), closed));
         if (isFirst() || last <= request.getAfter()) {
             return;
         }

@@ -7,11 +7,16 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.history.Lineage;
+import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
+import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Answers requests for the history. On the loop. */
 public final class HistoryService {
@@ -36,13 +41,16 @@ public final class HistoryService {
     private final Services services;
     private final Replicas replicas;
     private final Waiters waiters;
+    private final Timelines timelines;
     private final ArrayDeque<Read> queued = new ArrayDeque<>();
     private long nextTurnNanos;
     private int scans;
     private int reads;
     private long requestBytes;
 
-    public HistoryService(Services services, Replicas replicas) {
+    /** @param control calls the control range */
+    public HistoryService(Services services, Replicas replicas, BiConsumer<ControlRequest, Consumer<Message>> control) {
+        this.timelines = new Timelines(services, control);
         this.services = services;
         this.replicas = replicas;
         this.waiters = new Waiters(services.loop(), replicas);
@@ -125,6 +133,12 @@ public final class HistoryService {
                                 this::awaitTurn);
                 return;
             }
+            Lineage lineage = timelines.known();
+            if (!lineage.has(request.getTimeline()) || !lineage.covers(extent.reached)) {
+                timelines.fetch(extent.reached, this::fetched);
+                return;
+            }
+            extent.reply.setTimeline(lineage.last().getId());
             scans++;
             Runnable done = () -> {
                 scanned();
@@ -136,6 +150,18 @@ public final class HistoryService {
                 attempt();
             };
             new HistoryScan(services.loop(), replicas.history, request, extent.keys, extent.reply, done, lost).resume();
+        }
+
+        private void fetched(boolean answered) {
+            if (!answered) {
+                end(Wire.failed(
+                        Failure.Code.UNAVAILABLE, "the control range cannot say whether disks have been restored"));
+            } else if (timelines.known().has(request.getTimeline())) {
+                awaitTurn();
+            } else {
+                end(Message.newBuilder()
+                        .setHistoryReply(HistoryReply.newBuilder().setUndone(true)));
+            }
         }
 
         private void scanned() {

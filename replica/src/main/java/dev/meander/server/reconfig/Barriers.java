@@ -33,6 +33,11 @@ public final class Barriers {
                 : 0;
     }
 
+    /** Rises when a barrier begins in the range, and when it ends. It is odd in between. */
+    public static long stageOf(RangeDescriptor range) {
+        return 2 * range.getBarrier().getId() - (isInForce(range) ? 1 : 0);
+    }
+
     /** Why no new write or drop may begin in the range, or null. */
     public static @Nullable Failure whyPaused(RangeDescriptor range) {
         return isInForce(range) ? PAUSED : null;

@@ -5,6 +5,8 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import dev.meander.client.ChangePage;
+import dev.meander.client.Feed;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +98,7 @@ public final class SnapshotDrill {
             return;
         }
         world.count("snapshots.restored");
+        String cursor = cursorOf(Feed.ofAllLayers());
         List<Machine> machines = cluster.running();
         machines.forEach(machine -> machine.stop(true));
         // No message of a real connection outlives both its ends.
@@ -121,6 +125,17 @@ public final class SnapshotDrill {
             throw new Violation(
                     "snapshots restored", "these differ: " + Sets.symmetricDifference(owed, served) + "; " + findings);
         }
+        if (cursor != null && cursorOf(Feed.ofAllLayers().after(cursor)) != null) {
+            throw new Violation("snapshots restored", "a cursor from after the barrier goes on");
+        }
+    }
+
+    /** Null if the call fails. */
+    private @Nullable String cursorOf(Feed feed) {
+        CompletableFuture<ChangePage> page =
+                cluster.addClient(options -> options).client.changes(feed);
+        cluster.await("a page of the feed", 60, page::isDone);
+        return page.isCompletedExceptionally() ? null : page.join().cursor();
     }
 
     /** All items that never expire. Null if the search fails. */

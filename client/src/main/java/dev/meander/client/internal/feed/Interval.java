@@ -6,6 +6,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import java.util.ArrayList;
@@ -37,13 +38,13 @@ final class Interval {
 
     private final Scope scope;
     private final HistoryRequest question;
-    private final long cursorEpoch;
+    private final FeedPosition.Builder position;
 
-    /** @param cursorEpoch the call fails if any of the ground has been recovered since this recovery epoch */
-    Interval(Scope scope, HistoryRequest question, long cursorEpoch) {
+    /** @param position the call fails if a recovery or a restore has ended it. Otherwise its timeline is kept up to date. */
+    Interval(Scope scope, HistoryRequest question, FeedPosition.Builder position) {
         this.scope = scope;
         this.question = question;
-        this.cursorEpoch = cursorEpoch;
+        this.position = position;
         this.through = question.getUntil();
     }
 
@@ -56,6 +57,7 @@ final class Interval {
     HistoryRequest.Builder request(int servers) {
         int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
         return question.toBuilder()
+                .setTimeline(position.getTimeline())
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))
                 .setPageBytes(Math.min(pageBytes(scope.options), share));
@@ -63,11 +65,14 @@ final class Interval {
 
     /** May fail the call. */
     void add(HistoryReply reply) {
-        if (reply.getEpoch() > cursorEpoch) {
+        if (reply.getUndone()) {
+            scope.fail(FeedCursor.expired("the cluster has been restored or recovered since"));
+        } else if (reply.getEpoch() > position.getEpoch()) {
             scope.fail(FeedCursor.expired("a range has been recovered since"));
         } else if (reply.getUnrecorded()) {
             scope.fail(FeedCursor.expired("no feed has read its layers for longer than the history is kept"));
         }
+        position.setTimeline(Math.max(position.getTimeline(), reply.getTimeline()));
         through = Math.min(through, reply.getThrough());
         newest = Math.max(newest, reply.getNewest());
         epoch = Math.max(epoch, reply.getEpoch());

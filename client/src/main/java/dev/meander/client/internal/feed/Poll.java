@@ -141,7 +141,7 @@ public final class Poll {
     }
 
     private void round(HistoryRequest.Builder request, Consumer<Interval> then) {
-        Supplier<Interval> interval = () -> new Interval(scope, request.build(), position.getEpoch());
+        Supplier<Interval> interval = () -> new Interval(scope, request.build(), position);
         Runnable byRoutes = () -> new HistoryRound(scope, feed.covering(), interval.get(), then).resume();
         // A backlog often needs former servers, and its pages are too large to read twice.
         if (feed.area() == null && position.getWindow() == 0) {

@@ -130,7 +130,7 @@ final class Snapshot {
                     .setIndex(reply.getIndex());
             then.run();
         };
-        if (rows.isEmpty() || reply.getHistoryTime() <= position.getTime()) {
+        if (reply.getHistoryTime() <= position.getTime()) {
             give.run();
         } else {
             removeLate(
@@ -138,12 +138,13 @@ final class Snapshot {
                             new Span(span.start(), Wire.key(reply.getNext()).next())),
                     position.getTime(),
                     reply.getHistoryTime(),
-                    give);
+                    sound -> (sound ? give : then).run());
         }
     }
 
-    /** Reads the history of the rows' keys between these times. */
-    private void removeLate(Span keys, long after, long goal, Runnable then) {
+    /** Reads the history of the rows' keys between these times. {@code then} is told false if the rows may be from before a restore. */
+    private void removeLate(Span keys, long after, long goal, Consumer<Boolean> then) {
+        long timeline = position.getTimeline();
         HistoryRequest request = feed.request(after)
                 .setAtLeast(goal)
                 .setMaxVersion(position.getSnapshot().getVersion())
@@ -154,13 +155,15 @@ final class Snapshot {
                     rows.remove(new Version(record.name(), record.version()));
                 }
             }
-            if (result.through >= goal) {
-                then.run();
+            if (position.getTimeline() != timeline) {
+                then.accept(false);
+            } else if (result.through >= goal) {
+                then.accept(result.newest >= goal);
             } else {
                 removeLate(keys, result.through, goal, then);
             }
         };
         scope.renew();
-        new HistoryRound(scope, List.of(keys), new Interval(scope, request, position.getEpoch()), onResult).resume();
+        new HistoryRound(scope, List.of(keys), new Interval(scope, request, position), onResult).resume();
     }
 }
