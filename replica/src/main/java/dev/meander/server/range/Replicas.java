@@ -608,6 +608,11 @@ public final class Replicas {
         }
 
         @Override
+        public boolean isImporting() {
+            return residency.isImporting();
+        }
+
+        @Override
         public boolean logHangs() {
             return syncMonitor.logHangs();
         }

@@ -41,6 +41,8 @@ public final class Peers {
         /** Whether the log has stopped syncing. */
         boolean isDiskStuck();
 
+        boolean isImporting();
+
         /** Whether it has done so for longer than a write waits. */
         boolean logHangs();
 
@@ -269,6 +271,7 @@ public final class Peers {
         boolean was = starvation.isStraggling();
         starvation.tick(
                 nowNanos,
+                host.isImporting(),
                 peers.values().stream()
                         .filter(peer -> peer.node != services.node() && canLead(peer.node))
                         .mapToLong(peer -> peer.delayNanos));

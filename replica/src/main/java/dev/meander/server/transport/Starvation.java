@@ -17,6 +17,9 @@ final class Starvation {
     /** One pause, however long, makes no straggler. */
     private static final long MAX_SAMPLE_NANOS = 60_000_000;
 
+    /** An import keeps two cores so busy that each cycle of the collector starves the loop, for a second or a few. */
+    private static final int IMPORT_PATIENCE_TICKS = 100;
+
     private static final double WEIGHT = 0.15;
     private static final long PUNCTUAL_NANOS = 3_000_000;
 
@@ -29,6 +32,9 @@ final class Starvation {
     private double lateNanos;
     private double delayNanos;
     private long starvedNanos = Long.MIN_VALUE / 2;
+    /** For how long its delay has been over the limit. */
+    private long starvedTicks;
+
     private boolean straggling;
 
     Starvation(Loop loop, long tickNanos) {
@@ -38,7 +44,7 @@ final class Starvation {
     }
 
     /** {@code peerDelays} are those of the peers that could lead in its place. */
-    void tick(long nowNanos, LongStream peerDelays) {
+    void tick(long nowNanos, boolean importing, LongStream peerDelays) {
         long late = nowNanos - lastNanos - tickNanos;
         lateNanos = smoothed(lateNanos, late);
         if (late < PUNCTUAL_NANOS) {
@@ -50,17 +56,18 @@ final class Starvation {
         }
         lastNanos = nowNanos;
 
-        if (delayNanos <= LEAST_DELAY_NANOS && !straggling) {
-            return;
-        }
-        long[] others = peerDelays.sorted().toArray();
+        long[] others = delayNanos > LEAST_DELAY_NANOS || straggling
+                ? peerDelays.sorted().toArray()
+                : new long[0];
         // It takes two others to make a majority without this one.
         if (others.length < 2) {
+            starvedTicks = 0;
             straggling = false;
             return;
         }
         double limit = Math.max(LEAST_DELAY_NANOS, TIMES_THE_PEERS * others[others.length / 2]);
-        if (delayNanos > (straggling ? limit / 3 : limit)) {
+        starvedTicks = delayNanos > limit ? starvedTicks + 1 : 0;
+        if (straggling ? delayNanos > limit / 3 : starvedTicks > (importing ? IMPORT_PATIENCE_TICKS : 0)) {
             starvedNanos = nowNanos;
         }
         straggling = nowNanos - starvedNanos < HOLD_NANOS;
@@ -86,9 +93,9 @@ final class Starvation {
         return (long) Math.max(delayNanos, lateNanos / (TIMES_THE_PEERS - 1));
     }
 
-    /** Whether its delay is most of the way to a straggler's. */
+    /** Whether it has a straggler's delay, and so should put off what work it can. */
     boolean isNear() {
-        return delayNanos > LEAST_DELAY_NANOS * 0.6;
+        return starvedTicks > 0;
     }
 
     boolean isStraggling() {

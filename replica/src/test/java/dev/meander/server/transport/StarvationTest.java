@@ -15,6 +15,7 @@ class StarvationTest implements Loop {
     private long processor;
     private long passNanos;
     private long missedNanos;
+    private boolean importing;
     private final Starvation starvation = new Starvation(this, 100 * MS);
 
     @Test
@@ -22,6 +23,18 @@ class StarvationTest implements Loop {
         assertThat(run(5, 80, 60, 0, 0)).isTrue();
         assertThat(run(30, 0, 0, 0, 0)).isTrue();
         assertThat(run(40, 0, 0, 0, 0)).isFalse();
+    }
+
+    @Test
+    void anImportIsSlowedLongBeforeTheServerStepsAside() {
+        importing = true;
+        for (int cycle = 0; cycle < 5; cycle++) {
+            assertThat(run(30, 80, 60, 0, 0)).isFalse();
+            assertThat(starvation.isNear()).isTrue();
+            assertThat(run(30, 0, 0, 0, 0)).isFalse();
+            assertThat(starvation.isNear()).isFalse();
+        }
+        assertThat(run(110, 80, 60, 0, 0)).isTrue();
     }
 
     @Test
@@ -39,6 +52,7 @@ class StarvationTest implements Loop {
     @Test
     void aServerAmongOthersAsStarvedCarriesOn() {
         assertThat(run(50, 80, 60, 0, 20)).isFalse();
+        assertThat(starvation.isNear()).isFalse();
     }
 
     @Test
@@ -61,7 +75,7 @@ class StarvationTest implements Loop {
         for (int i = 0; i < ticks; i++) {
             now = Math.max(now, ticked + 100 * MS + passNanos);
             ticked = now;
-            starvation.tick(now, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
+            starvation.tick(now, importing, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
         }
         return starvation.isStraggling();
     }
