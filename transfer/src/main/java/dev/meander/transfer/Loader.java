@@ -36,6 +36,11 @@ public final class Loader implements Consumer<Row> {
     /** Batches this much slower than the quickest only queue up, towards the timeout. */
     private static final long SLOW_NANOS = 1_000_000_000;
 
+    /** A batch waits for the slowest of its servers, and among hundreds one is always late. */
+    private static final long SLOW_NANOS_PER_SERVER = 8_000_000;
+
+    private static final long MAX_SLOW_NANOS = 3_000_000_000L;
+
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     /** A large cluster has more to go wrong, takes longer to come back, and its imports are dearer to begin again. */
@@ -68,6 +73,7 @@ public final class Loader implements Consumer<Row> {
     private final int slices;
     private final Stopped stopped;
     private final int batchRows;
+    private final long slowNanos;
     private final BlockingQueue<Lane> returned = new LinkedBlockingQueue<>();
     private final List<Lane> away = new ArrayList<>();
     private int window = 2;
@@ -92,6 +98,7 @@ public final class Loader implements Consumer<Row> {
     private Loader(List<Sender> senders, int servers, Portion portion, Duration patience, Stopped stopped) {
         int count = Math.ceilDiv(LANES, portion.loaders);
         this.stopped = stopped;
+        this.slowNanos = Math.clamp(SLOW_NANOS_PER_SERVER * servers, SLOW_NANOS, MAX_SLOW_NANOS);
         this.slices = portion.slices * count;
         this.batchRows = Math.clamp(
                 Math.min(
@@ -157,7 +164,7 @@ public final class Loader implements Consumer<Row> {
             giveUp(failure);
         }
         quickestNanos = Math.min(quickestNanos, lane.tookNanos());
-        boolean slow = lane.tookNanos() - quickestNanos > SLOW_NANOS || lane.hasRetried();
+        boolean slow = lane.tookNanos() - quickestNanos > slowNanos || lane.hasRetried();
         window = Math.clamp(window + (slow ? -1 : 1), 1, lanes.size());
     }
 
