@@ -2,7 +2,10 @@ package dev.meander.bench.world;
 
 import dev.meander.geo.Geo;
 import dev.meander.geo.Position;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A dense downtown and suburbs that thin out, on a grid of tiles. Every city is the same shape at its own scale. Items
@@ -89,6 +92,49 @@ final class City {
         for (int row = line((north - latDegrees) / tileLat); row < top; row++) {
             for (long item = firstOf(row * SIDE + left), end = firstOf(row * SIDE + right); item < end; item++) {
                 visitor.accept(item);
+            }
+        }
+    }
+
+    /** Divides the city into rectangles, each of at most so many items or of one tile. */
+    void forEachDistrict(long maxItems, Consumer<District> visitor) {
+        new District(0, SIDE, 0, SIDE).divide(maxItems, visitor);
+    }
+
+    final class District {
+        private final int bottom;
+        private final int top;
+        private final int left;
+        private final int right;
+
+        private District(int bottom, int top, int left, int right) {
+            this.bottom = bottom;
+            this.top = top;
+            this.left = left;
+            this.right = right;
+        }
+
+        long size() {
+            return IntStream.range(bottom, top)
+                    .mapToLong(row -> firstOf(row * SIDE + right) - firstOf(row * SIDE + left))
+                    .sum();
+        }
+
+        LongStream items() {
+            return IntStream.range(bottom, top)
+                    .boxed()
+                    .flatMapToLong(row -> LongStream.range(firstOf(row * SIDE + left), firstOf(row * SIDE + right)));
+        }
+
+        private void divide(long maxItems, Consumer<District> visitor) {
+            if ((top - bottom) * (right - left) == 1 || size() <= maxItems) {
+                visitor.accept(this);
+            } else if (top - bottom > right - left) {
+                new District(bottom, (bottom + top) / 2, left, right).divide(maxItems, visitor);
+                new District((bottom + top) / 2, top, left, right).divide(maxItems, visitor);
+            } else {
+                new District(bottom, top, left, (left + right) / 2).divide(maxItems, visitor);
+                new District(bottom, top, (left + right) / 2, right).divide(maxItems, visitor);
             }
         }
     }

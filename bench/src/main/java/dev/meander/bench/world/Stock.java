@@ -29,11 +29,14 @@ public final class Stock {
     private static final String MARKERS = "bench-markers";
     private static final String AS_GENERATED = "as generated";
     private static final String CHANGED = "changed";
-    private static final int RUN_ITEMS = 4000;
+    private static final int DISTRICT_ITEMS = 6000;
+    /** Homes grow in number with the items, and so must the districts of a large world in size. */
+    private static final int LARGE_WORLD_DISTRICTS = 10_000;
+
     private static final int SAMPLE_SIZE = 200_000;
     private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(10);
     private static final Duration SHARD_PATIENCE = Duration.ofMinutes(30);
-    // A prime above any number of runs, so its multiples visit every run once.
+    // A prime above any number of districts, so its multiples visit each once.
     private static final long STRIDE = 2_147_483_647;
 
     private final World world;
@@ -122,11 +125,11 @@ public final class Stock {
         mark("layout", "done");
     }
 
-    // Neighbouring numbers are neighbours on the ground, so runs of them are taken in a scattered order. A run gives
-    // each of hundreds of homes several items for one ground range, which share a packet. Much longer ones swamp a
-    // range.
+    // Districts are taken in a scattered order. Each gives every home several items for one ground range, which share a
+    // step. Much larger ones swamp a range.
     private void loadItems() {
-        long runs = Math.ceilDiv(world.items(), RUN_ITEMS);
+        List<City.District> districts =
+                world.districts(Math.max(DISTRICT_ITEMS, world.items() / LARGE_WORLD_DISTRICTS));
         long started = System.nanoTime();
         AtomicLong sent = new AtomicLong();
         AtomicLong reported = new AtomicLong(started);
@@ -134,11 +137,10 @@ public final class Stock {
         IntStream.range(0, lanes).parallel().forEach(lane -> {
             Shard part = shard.part(lane, lanes);
             Loader loader = loader(clients.get(lane % clients.size()));
-            for (long n = 0; n < part.size(runs); n++) {
-                long first = part.nth(n) * STRIDE % runs * RUN_ITEMS;
-                long end = Math.min(first + RUN_ITEMS, world.items());
-                LongStream.range(first, end).mapToObj(this::put).forEach(loader);
-                long total = sent.addAndGet(end - first);
+            for (long n = 0; n < part.size(districts.size()); n++) {
+                City.District district = districts.get((int) (part.nth(n) * STRIDE % districts.size()));
+                district.items().mapToObj(this::put).forEach(loader);
+                long total = sent.addAndGet(district.size());
                 long last = reported.get();
                 if (System.nanoTime() - last > 2e9 && reported.compareAndSet(last, System.nanoTime())) {
                     progress.accept("Loading: %,d of %,d items".formatted(total, shard.size(world.items())));

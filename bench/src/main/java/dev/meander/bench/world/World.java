@@ -174,6 +174,13 @@ public final class World {
         }
     }
 
+    /** Compact parts of about so many items at most, which together have each item once. */
+    List<City.District> districts(long maxItems) {
+        List<City.District> districts = new ArrayList<>();
+        cities.forEach(city -> city.forEachDistrict(maxItems, districts::add));
+        return districts;
+    }
+
     private static int defaultCities(long items) {
         int count = 1;
         while (count < MAX_DEFAULT_CITIES && items / harmonic(count + 1) / (count + 1) >= SMALLEST_DEFAULT_CITY) {

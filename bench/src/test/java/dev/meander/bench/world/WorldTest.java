@@ -79,6 +79,17 @@ class WorldTest {
         }
     }
 
+    @Test
+    void districtsHaveEveryItemOnce() {
+        List<City.District> districts = world.districts(500);
+        assertThat(districts).allMatch(district -> district.size() <= 500);
+        assertThat(districts.stream()
+                        .flatMapToLong(City.District::items)
+                        .sorted()
+                        .toArray())
+                .isEqualTo(all().toArray());
+    }
+
     private LongStream all() {
         return LongStream.range(0, world.items());
     }
