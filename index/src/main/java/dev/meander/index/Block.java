@@ -6,6 +6,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,10 +99,24 @@ final class Block extends Columns {
     }
 
     boolean hasRoom(byte[] row) {
-        int idBytes = Rows.idBytes(row, 0);
+        return hasRoom(size, bytes(), allIdBytes(), row);
+    }
+
+    static boolean hasRoom(int size, long bytes, int idBytes, byte[] row) {
         return size < MAX_ROWS
-                && mostBytes(size + 1, bytes() + row.length - Rows.HEADER_BYTES) <= MAX_BYTES
-                && allIdBytes() + idBytes <= MAX_ID_BYTES;
+                && mostBytes(size + 1, bytes + row.length - Rows.HEADER_BYTES) <= MAX_BYTES
+                && idBytes + Rows.idBytes(row, 0) <= MAX_ID_BYTES;
+    }
+
+    @Override
+    void setRows(long[] cells, List<byte[]> rows, int idBytes) {
+        super.setRows(cells, rows, idBytes);
+        for (int at = 0; at < size; at++) {
+            byte[] row = rows.get(at);
+            attributes = AttributeColumn.insert(attributes, at, at, row, Rows.attributesAt(row), row.length);
+            markRepeat(at);
+        }
+        sketch = Sketches.of(attributes, size);
     }
 
     void insert(int at, long cell, byte[] row) {

@@ -84,6 +84,18 @@ final class Branch extends Node {
         return true;
     }
 
+    /** Adds a block after all others. Like {@link #put}, it may leave too many children. */
+    void append(Block block) {
+        if (size > 0 && children[size - 1] instanceof Branch last) {
+            tally(last, -1);
+            last.append(block);
+            adopt(size - 1);
+            cutIfOverfull(size - 1, true);
+        } else {
+            add(size, block);
+        }
+    }
+
     /** Cutting the last branch at its end leaves full branches behind a load in key order. */
     void cutIfOverfull(int slot, boolean last) {
         int entries = children[slot].size;

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The rows of a {@link Block}, as columns in one array:
@@ -264,6 +265,22 @@ abstract sealed class Columns extends Node permits Block {
         open(at, lengthsOf(row));
         LONG.set(data, cellsAt + Long.BYTES * at, cell);
         fill(at, row);
+    }
+
+    /** Fills empty columns with stored rows, whose ids take so many bytes. */
+    void setRows(long[] cells, List<byte[]> rows, int idBytes) {
+        Unpacked all = new Unpacked(rows.size(), idBytes);
+        int values = 0;
+        for (byte[] row : rows) {
+            all.add(cells[all.size], row);
+            values += Rows.valueBytes(row, 0);
+        }
+        pack(all, all.packer(), all.allHaveUuids(), values);
+        int at = 0;
+        for (byte[] row : rows) {
+            System.arraycopy(row, Rows.HEADER_BYTES + Rows.idBytes(row, 0), data, at, Rows.valueBytes(row, 0));
+            at += Rows.valueBytes(row, 0);
+        }
     }
 
     /** The reverse of {@link #open}. */

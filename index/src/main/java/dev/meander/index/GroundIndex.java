@@ -68,6 +68,13 @@ public final class GroundIndex {
         include(cell, cell);
     }
 
+    /** Takes a layer that it does not have yet. */
+    void add(Layer layer, long itsLastCell) {
+        layers.put(layer.name, layer);
+        tally(layer, 1);
+        include(layer.root.cell(0), itsLastCell);
+    }
+
     /** Returns the row. */
     public byte @Nullable [] remove(long cell, ItemName name) {
         Layer layer = layers.get(name.layer());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one layer in one range. */
@@ -31,6 +32,18 @@ final class Layer {
             remove(probe);
             root.put(probe, row, true, hasher);
         }
+        growIfOverfull();
+    }
+
+    /** Adds a block of rows that come after all others. */
+    void append(long[] cells, List<byte[]> rows, int idBytes) {
+        Block block = new Block(hasher);
+        block.setRows(cells, rows, idBytes);
+        root.append(block);
+        growIfOverfull();
+    }
+
+    private void growIfOverfull() {
         if (root.size > Branch.MAX_CHILDREN) {
             Branch above = above(root);
             above.cutIfOverfull(0, true);

@@ -24,6 +24,13 @@ final class Unpacked {
         return this;
     }
 
+    void add(long cell, byte[] row) {
+        int bytes = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
+        cells[size++] = cell;
+        System.arraycopy(row, 0, rows, end, bytes);
+        end += bytes;
+    }
+
     /** Where the row after the one at {@code at} starts. */
     int after(int at) {
         return at + Rows.HEADER_BYTES + Rows.idBytes(rows, at);

@@ -26,11 +26,15 @@ import org.junit.jupiter.api.Test;
 class GroundIndexTest {
     @Test
     void holdsWhatASortedMapHoldsWhileItGrowsSplitsAndEmpties() {
-        for (int seed = 0; seed < 60; seed++) {
+        for (int seed = 0; seed < 81; seed++) {
             World world = new World(seed);
             for (double removeShare : new double[] {0.05, 0.4, 0.9}) {
                 world.churn(seed % 10 == 0 ? 50_000 : 4000, removeShare);
                 assertSound(world);
+                if (seed >= 60) {
+                    world.reload();
+                    assertSound(world);
+                }
                 world.ranges.split(world.someKey());
                 world.ranges.split(world.someKey());
                 assertSound(world);

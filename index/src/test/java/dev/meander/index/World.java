@@ -79,6 +79,16 @@ final class World {
         return new Key(key.cell(), random.nextInt(3) == 0 ? 0 : key.hash() + random.nextInt(2));
     }
 
+    /** Builds every range anew, as a restart does. */
+    void reload() {
+        Map<Key, BulkLoader> loaders = new HashMap<>();
+        items.forEach((key, item) -> loaders.computeIfAbsent(ranges.byStart.floorKey(key), _ -> new BulkLoader())
+                .add(item.cell(), item.name().bytes(), item.row()));
+        ranges.byStart.replaceAll(
+                (start, _) -> loaders.getOrDefault(start, new BulkLoader()).build());
+    }
+
+    /** A multiple of three steps ends with a {@link #reload}. */
     void churn(int steps, double removeShare) {
         for (int i = 0; i < steps; i++) {
             Position at = position();
@@ -95,6 +105,9 @@ final class World {
                 int bytes = random.nextBoolean() ? old.valueBytes() : valueBytes();
                 put(old.name().layer(), old.name().id(), random.nextBoolean() ? at : nudged, bytes);
             }
+        }
+        if (steps % 3 == 0) {
+            reload();
         }
         // A range knows only of the names that it holds twice itself.
         IdentityHashMap<GroundIndex, Set<ItemName>> names = new IdentityHashMap<>();

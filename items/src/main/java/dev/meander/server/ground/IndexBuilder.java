@@ -1,26 +1,27 @@
 package dev.meander.server.ground;
 
 import dev.meander.geo.Key;
+import dev.meander.index.BulkLoader;
 import dev.meander.index.GroundIndex;
-import dev.meander.protocol.ItemName;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Makes an index of stored items that come in key order. */
 final class IndexBuilder {
-    private final GroundIndex index = new GroundIndex();
+    private final BulkLoader rows = new BulkLoader();
     private final LongStream.Builder hashes = LongStream.builder();
 
     void add(Key key, byte[] name, byte[] row) {
-        index.put(key.cell(), new ItemName(name), row);
+        rows.add(key.cell(), name, row);
         hashes.add(key.hash());
     }
 
     long memoryBytes() {
-        return index.memoryBytes();
+        return rows.memoryBytes();
     }
 
     GroundIndex build() {
+        GroundIndex index = rows.build();
         // A merge can have brought both copies of an item in mid-move into one range.
         long[] sorted = hashes.build().toArray();
         Arrays.sort(sorted);
