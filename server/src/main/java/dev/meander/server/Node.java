@@ -47,6 +47,7 @@ import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Warmth;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -98,7 +99,9 @@ public final class Node {
     private final Relay relay;
     private final RecoveryService recovery;
     private final BarrierService barriers;
+    private final WarmUp warmUp;
     private boolean founder;
+    private boolean handingOver;
 
     public Node(NodeConfig config, Loop loop, Network network, Disk disk, Owner owner) {
         this.config = config;
@@ -152,6 +155,7 @@ public final class Node {
         this.feeds = new HistoryService(shared, replicas, cluster::call);
         this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
+        this.warmUp = new WarmUp(saved.node().getCluster() != 0, host::hasCaughtUp, loop.nanos());
     }
 
     public void start() {
@@ -183,6 +187,7 @@ public final class Node {
 
     /** Hands over leadership and lets read leases run out, so that stopping this server stalls nothing. */
     public void handOver(Runnable done) {
+        handingOver = true;
         replicas.beginStopping();
         awaitHandOver(loop.nanos() + services.map().failover().callNanos(), done);
     }
@@ -254,7 +259,7 @@ public final class Node {
         if (shownCluster() != host.cluster()) {
             return;
         }
-        queries.tick();
+        queries.tick(handingOver ? Warmth.COLD : warmUp.tick(isLoading(), loop.nanos()));
         replicas.tick();
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
@@ -11,6 +12,9 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
+import dev.meander.wire.Failure;
+import dev.meander.wire.FetchReply;
+import dev.meander.wire.Fetched;
 import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +52,72 @@ class ColdStartScenarioTest {
             assertThat(result.error()).hasMessageContaining("is unavailable");
             assertThat(stage.world.now()).isLessThan(loaded);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesAGet(boolean loading) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.world.runFor(12 * SECONDS);
+        stage.client.onFailure(_ -> {});
+        long loaded = stage.world.now() + 7 * SECONDS;
+        FetchReply.Builder refusal = FetchReply.newBuilder()
+                .addResults(Fetched.newBuilder().setFailure(Wire.failure(Failure.Code.MISROUTED, "not yet")))
+                .setLoading(loading);
+        stage.cluster.network.setCensor(message -> message.hasFetchReply() && stage.world.now() < loaded
+                ? message.toBuilder().setFetchReply(refusal).build()
+                : message);
+
+        assertThat(stage.client.readNow(Question.get(Stage.bike(0))).error() == null)
+                .isEqualTo(loading);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRestartedServerGetsNoSearchesThenCopiesAndThenItsShare(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.world.runFor(12 * SECONDS);
+        Machine machine = stage.cluster.machines.getLast();
+        machine.stop(false);
+        searchFor(stage, 4);
+        machine.drive.readNanos = 2 * SECONDS;
+        machine.start();
+        searchFor(stage, 1);
+        assertThat(machine.node().isLoading()).isTrue();
+        assertThat(searches(machine)).isZero();
+        machine.drive.readNanos = MILLIS;
+        searchFor(stage, 8);
+
+        for (boolean warm : List.of(false, true)) {
+            List<Machine> others = stage.cluster.machines.subList(0, 2);
+            long own = searches(machine);
+            long theirs =
+                    others.stream().mapToLong(ColdStartScenarioTest::searches).sum();
+            searchFor(stage, 3);
+            theirs = others.stream().mapToLong(ColdStartScenarioTest::searches).sum() - theirs;
+            assertThat(searches(machine) - own).isBetween(50L, 150L);
+            assertThat(theirs).isBetween(warm ? 150L : 300L, warm ? 250L : 310L);
+            stage.world.runFor(20 * SECONDS);
+        }
+    }
+
+    private static void searchFor(Stage stage, int seconds) {
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < 100 * seconds; i++) {
+            stage.client.read(SEARCH, Pace.EAGER, results::add);
+            stage.world.runFor(10 * MILLIS);
+        }
+        assertThat(results)
+                .hasSize(100 * seconds)
+                .allSatisfy(result -> assertThat(result.hits()).hasSize(1));
+    }
+
+    /** Those that it has answered, or begun. */
+    private static long searches(Machine machine) {
+        Map<String, Long> counters = machine.node().counters();
+        return counters.getOrDefault("queries", 0L) + counters.getOrDefault("queries_waited", 0L);
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Ping;
+import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ public final class Queries {
     private volatile boolean hasSpareThreads;
 
     private volatile boolean confirmed;
+    private volatile Warmth warmth = Warmth.COLD;
 
     public Queries(Services services, Replicas replicas) {
         this.services = services;
@@ -92,6 +94,11 @@ public final class Queries {
                     }
 
                     @Override
+                    public Warmth warmth() {
+                        return warmth;
+                    }
+
+                    @Override
                     public @Nullable String whyUnleased(@Nullable Replica replica) {
                         return replica == null ? null : outages.get(replica.id());
                     }
@@ -117,7 +124,8 @@ public final class Queries {
                 });
     }
 
-    public void tick() {
+    public void tick(Warmth warmth) {
+        this.warmth = warmth;
         confirmed = replicas.rollback.confirmed();
         logs.forEach(ReadLog::collect);
         // A load may also be given up.

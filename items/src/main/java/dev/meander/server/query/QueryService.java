@@ -33,6 +33,7 @@ import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.Warmth;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,8 @@ public final class QueryService {
     interface Help {
         /** The answer to a ping. */
         Ping testimony();
+
+        Warmth warmth();
 
         /** See {@link Queries#outageOf}. */
         @Nullable
@@ -123,7 +126,8 @@ public final class QueryService {
                 case QUERY -> query(request.getQuery(), request.getNewLease(), reply);
                 case FETCH -> fetch(request.getFetch(), request.getNewLease(), reply);
                 case CANCEL -> queue.cancel(reply.link(), request.getCancel());
-                case PING -> reply.accept(Message.newBuilder().setPing(help.testimony()));
+                case PING ->
+                    reply.accept(Message.newBuilder().setPing(help.testimony()).setWarmth(help.warmth()));
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
             }
@@ -219,7 +223,7 @@ public final class QueryService {
                     services.layout(), services.calls().causalClock(), arrivedNanos, newLease, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
                 if (reply != null && !reply.hasFailure()) {
-                    ranges.describe(reply, services.tokens());
+                    ranges.describe(reply.setWarmth(help.warmth()), services.tokens());
                 }
                 if (!ranges.awaited().isEmpty()) {
                     help.renew(ranges.awaited(), arrivedNanos);
@@ -363,6 +367,7 @@ public final class QueryService {
                 break;
             } else {
                 fetched = Fetched.newBuilder().setFailure(notHere(key));
+                reply.setLoading(reply.getLoading() || help.isLoading(replicas.owning(key)));
             }
             if (request.getWithoutValues() && fetched.hasItem()) {
                 fetched.getItemBuilder().clearValue();

@@ -7,6 +7,7 @@ import dev.meander.protocol.Protocol;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
+import dev.meander.wire.Warmth;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,6 +39,11 @@ public final class Peer {
     public boolean isUpgraded() {
         return clusterVersion >= Protocol.SINCE_0_5;
     }
+
+    /** As it has last said, and when. */
+    Warmth warmth = Warmth.WARM;
+
+    long warmthNanos;
 
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;

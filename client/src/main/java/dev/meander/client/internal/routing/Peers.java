@@ -12,6 +12,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
+import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
 public final class Peers {
-    private static final long PING_TIMEOUT_NANOS = 3_000_000_000L;
+    static final long PING_TIMEOUT_NANOS = 3_000_000_000L;
     /** An answer up to this size takes about as long as any other. */
     private static final int SMALL_REPLY_BYTES = 64 << 10;
 
@@ -97,6 +98,10 @@ public final class Peers {
             heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
+            }
+            if (reply.hasPing() || reply.getWarmth() != Warmth.WARM) {
+                peer.warmth = reply.getWarmth();
+                peer.warmthNanos = now;
             }
             if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);
