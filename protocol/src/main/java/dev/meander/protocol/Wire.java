@@ -8,10 +8,12 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.StepRequest;
 import dev.meander.wire.WireKey;
 import dev.meander.wire.WireSpan;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** Conversions between messages and the types that code works with. */
 public final class Wire {
@@ -114,5 +116,14 @@ public final class Wire {
 
     public static Message.Builder failed(Failure.Code code, String message) {
         return Message.newBuilder().setFailure(failure(code, message));
+    }
+
+    /** Whether the test holds for the request's sender, or for any server whose steps that passes on. */
+    public static boolean anySender(StepRequest request, LongPredicate test) {
+        boolean found = test.test(request.getSender());
+        for (int i = 0; i < request.getCombinedSendersCount(); i++) {
+            found |= test.test(request.getCombinedSenders(i));
+        }
+        return found;
     }
 }

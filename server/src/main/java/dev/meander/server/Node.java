@@ -91,7 +91,6 @@ public final class Node {
 
     private final ScanService scans;
     private final HistoryService feeds;
-    private final StepService steps;
     private final WriteService writes;
     private final InsertService inserts;
     private final LocateService locator;
@@ -141,7 +140,7 @@ public final class Node {
         this.queries = new Queries(shared, replicas);
         this.reads = queries.serviceOn(loop, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
-        this.steps = new StepService(shared, replicas);
+        StepService steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
         this.writes = new WriteService(shared, replicas, steps, homeReads);
         this.inserts = new InsertService(shared, replicas, writes);
@@ -312,7 +311,7 @@ public final class Node {
             case WRITE -> writes.handle(message.getWrite(), message.getProgressTag(), reply);
             case INSERT -> inserts.handle(message.getInsert(), reply);
             case END_IMPORT -> reply.accept(inserts.endImport());
-            case STEP -> steps.handle(message.getStep(), reply);
+            case STEP -> writes.ground.receive(message.getStep(), reply);
             case UPTIME ->
                 reply.accept(Message.newBuilder()
                         .setUptimeReply(services.clusterTime().read()));

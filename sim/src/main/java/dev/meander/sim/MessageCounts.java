@@ -18,6 +18,15 @@ final class MessageCounts {
         stop = cluster.network.tap(this::count);
     }
 
+    /** Only of those that one computer sends or gets. */
+    MessageCounts(SimCluster cluster, Computer computer) {
+        stop = cluster.network.tap((from, to, message) -> {
+            if (from == computer || to == computer) {
+                count(from, to, message);
+            }
+        });
+    }
+
     /** The sizes of each kind's messages. */
     Map<String, LongSummaryStatistics> finish() {
         stop.run();

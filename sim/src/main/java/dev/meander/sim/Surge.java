@@ -5,8 +5,10 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.primitives.Longs;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Circle;
@@ -26,6 +28,7 @@ import dev.meander.sim.world.World;
 import dev.meander.wire.RangeDescriptor;
 import java.io.PrintStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -54,6 +57,12 @@ final class Surge {
     private static final int END = 24;
     /** Long enough for a repair, or for merges. */
     private static final int LATE_END = 60;
+
+    /** With {@code light}, one in so many of the calm calls is made. The rest take these shares of a loop and a tunnel. */
+    private static final int LIGHTNESS = 10;
+
+    private static final double UNMADE_LOOP = 0.21;
+    private static final double UNMADE_TUNNEL = 0.43;
 
     private static final double WALK_DEGREES_PER_SECOND = 1e-4;
     private static final byte[] VALUE = new byte[130];
@@ -118,6 +127,7 @@ final class Surge {
     /** Multiplies the prices, and divides the calm load and the items, so that a run is that much quicker. */
     private final int slowness;
 
+    private final int lightness;
     private final Crowd crowd;
     private final List<String> twists;
     private final PrintStream out;
@@ -130,6 +140,7 @@ final class Surge {
     private int second = -CALM_SECONDS;
     private int lastMove;
     private String lostZone = "";
+    private int fullestTunnel;
 
     Surge(long seed, int servers, Crowd crowd, List<String> twists, PrintStream out) {
         this.servers = servers;
@@ -137,6 +148,7 @@ final class Surge {
         this.twists = twists;
         this.out = out;
         slowness = twists.contains("slow") ? 5 : 1;
+        lightness = twists.contains("light") ? LIGHTNESS : 1;
         world = new World(seed, null);
         // A range is full with 4,000 bikes, or with the whole crowd, which has no values: about the real proportions.
         // Its copy takes as long as that of a real one.
@@ -149,7 +161,7 @@ final class Surge {
                 .limit(servers)
                 .toList();
         places = Stream.generate(() -> world.pick(towns).place())
-                .limit((long) servers * ITEMS_PER_SERVER / slowness)
+                .limit((long) servers * ITEMS_PER_SERVER / Math.max(slowness, lightness / 2))
                 .toList();
         stadiums = towns.stream()
                 .limit(twists.contains("three") ? 3 : 1)
@@ -184,8 +196,8 @@ final class Surge {
             }
             boolean left = twists.contains("leave") && sinceHeight() >= LEAVING;
             double strength = left ? 0 : Math.clamp((second + 0.5) / crowd.rampSeconds, 0, 1);
-            calmQueries.offerForOneSecond((double) servers * QUERIES_PER_SERVER / slowness);
-            calmWrites.offerForOneSecond((double) servers * WRITES_PER_SERVER / slowness);
+            calmQueries.offerForOneSecond((double) servers * QUERIES_PER_SERVER / slowness / lightness);
+            calmWrites.offerForOneSecond((double) servers * WRITES_PER_SERVER / slowness / lightness);
             crowdQueries.offerForOneSecond(strength * crowd.queries);
             crowdWrites.offerForOneSecond(strength * crowd.writes);
             out.printf("%6d %8.0f", second, strength * crowd.writes);
@@ -238,6 +250,17 @@ final class Surge {
             computer.queryProcessor.setPrices(50 * MICROS * slowness, 2);
             computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS * slowness, oneCore ? 0 : 6);
         }
+        if (lightness > 1) {
+            chargeUnmadeCalls();
+        }
+    }
+
+    private void chargeUnmadeCalls() {
+        for (Machine machine : cluster.machines) {
+            machine.computer.processor.spend((long) (UNMADE_LOOP * MILLIS));
+            machine.computer.tunnel.spend((long) (UNMADE_TUNNEL * MILLIS));
+        }
+        world.after(MILLIS, this::chargeUnmadeCalls);
     }
 
     /** The servers that fail are in the zone that is cut off in the end, so every range keeps a majority. */
@@ -305,10 +328,11 @@ final class Surge {
         Supplier<String> tunnels = meter(computer -> computer.tunnel);
         long moves = moves();
         long elections = cluster.total("elections_won");
+        Supplier<String> messages = twists.contains("messages") ? countMessages() : () -> "";
         world.runFor(SECONDS);
         lastMove = moves() > moves ? sinceHeight() + 1 : lastMove;
         List<RangeDescriptor> cell = cell();
-        return "  %6d %5d %9d  %7d %7d  %14s  %16s"
+        return "  %6d %5d %9d  %7d %7d  %14s  %16s%s"
                 .formatted(
                         cell.size(),
                         moves() - moves,
@@ -318,19 +342,38 @@ final class Surge {
                                 .filter(machine -> leadsAny(machine, cell))
                                 .count(),
                         loops.get(),
-                        tunnels.get());
+                        tunnels.get(),
+                        messages.get());
+    }
+
+    /** A second later, it gives the messages and their kB, by kind, in the tunnel that was fullest in the second before. */
+    private Supplier<String> countMessages() {
+        List<Computer> computers = Lists.transform(cluster.machines, machine -> machine.computer);
+        MessageCounts counts = new MessageCounts(cluster, computers.get(fullestTunnel));
+        Supplier<long[]> busy = percentages(computer -> computer.tunnel);
+        return () -> {
+            long[] percentages = busy.get();
+            fullestTunnel = Longs.indexOf(percentages, Longs.max(percentages));
+            return "  "
+                    + Maps.transformValues(counts.finish(), sizes -> sizes.getCount() + "/" + sizes.getSum() / 1000);
+        };
     }
 
     /** A second later, it gives the percentage for which that core of the mean and of the busiest server has worked. */
     private Supplier<String> meter(Function<Computer, Processor> core) {
-        List<Processor> cores = Lists.transform(cluster.machines, machine -> core.apply(machine.computer));
-        long[] before = cores.stream().mapToLong(Processor::spentNanos).toArray();
+        Supplier<long[]> percentages = percentages(core);
         return () -> {
-            LongSummaryStatistics busy = IntStream.range(0, before.length)
-                    .mapToLong(i -> 100 * (cores.get(i).spentNanos() - before[i]) / SECONDS)
-                    .summaryStatistics();
+            LongSummaryStatistics busy = Arrays.stream(percentages.get()).summaryStatistics();
             return "%.0f %3d".formatted(busy.getAverage(), busy.getMax());
         };
+    }
+
+    private Supplier<long[]> percentages(Function<Computer, Processor> core) {
+        List<Processor> cores = Lists.transform(cluster.machines, machine -> core.apply(machine.computer));
+        long[] before = cores.stream().mapToLong(Processor::spentNanos).toArray();
+        return () -> IntStream.range(0, before.length)
+                .mapToLong(i -> 100 * (cores.get(i).spentNanos() - before[i]) / SECONDS)
+                .toArray();
     }
 
     private static boolean leadsAny(Machine machine, List<RangeDescriptor> ranges) {

@@ -437,16 +437,21 @@ class RecoveryScenarioTest {
 
         assertThat(arrive(givenUp, Long.MAX_VALUE / 2).getFailure().getMessage())
                 .contains("given up");
+        assertThat(arrive(n3.host().self().getId(), Long.MAX_VALUE / 2, givenUp)
+                        .getFailure()
+                        .getMessage())
+                .contains("given up");
         assertThat(arrive(n3.host().self().getId(), oldVersion).getStepReply().getResultsList())
                 .containsExactly(StepReply.Result.BELOW_FLOOR);
         finishWith(written);
     }
 
     /** Sends the ground's leader a step that puts the first bike in a second place. */
-    private Message arrive(long sender, long version) {
+    private Message arrive(long sender, long version, Long... combinedSenders) {
         SimLoop loop = new SimLoop(operator.computer);
         StepRequest.Builder request = StepRequest.newBuilder()
                 .setSender(sender)
+                .addAllCombinedSenders(List.of(combinedSenders))
                 .setRange(cluster.rangeOf(keyAt(SYDNEY)).getId());
         request.addStepsBuilder()
                 .setName(bike(0).stored().toWire())

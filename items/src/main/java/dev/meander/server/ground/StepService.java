@@ -16,12 +16,10 @@ import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
-import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
-import dev.meander.wire.StepReplyOrBuilder;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,11 +42,9 @@ public final class StepService {
     /** Between the entries of a range whose steps have rested for much longer anyway. All such ranges log together. */
     private static final long CROWD_PERIOD_MICROS = 8000;
 
-    private record Call(StepRequest request, Consumer<Message.Builder> reply) {}
-
     /** The calls that will share an entry. */
     private static final class Gathering {
-        final List<Call> calls = new ArrayList<>(4);
+        final List<StepCall> calls = new ArrayList<>(4);
         int bytes;
     }
 
@@ -92,14 +88,14 @@ public final class StepService {
 
     public void handle(StepRequest request, Consumer<Message.Builder> reply) {
         long range = request.getRange();
-        Call call = new Call(request, reply);
+        StepCall call = new StepCall(request, reply);
         if (request.getStepsCount() == 0) {
             take(range, List.of(call));
             return;
         }
         replicas.rollback.hear(request.getDisksList());
-        if (replicas.rollback.isOldCopy(request.getSender(), request.getDisksList())) {
-            refuse(
+        if (Wire.anySender(request, sender -> replicas.rollback.isOldCopy(sender, request.getDisksList()))) {
+            StepCall.refuse(
                     List.of(call),
                     Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
             return;
@@ -136,10 +132,11 @@ public final class StepService {
         services.counters().stages.record(stage, services.loop().nanos() - beganNanos);
     }
 
-    private void take(long range, List<Call> calls) {
+    private void take(long range, List<StepCall> calls) {
         Replica replica = replicas.get(range);
         if (replica == null || replica.kind() != RangeKind.GROUND) {
-            calls.forEach(call -> refuse(List.of(call), replicas.notHere(Wire.key(call.request.getKey()))));
+            calls.forEach(call -> StepCall.refuse(
+                    List.of(call), replicas.notHere(Wire.key(call.request().getKey()))));
             return;
         }
         Leadership leader = replica.leadership().orElse(null);
@@ -148,23 +145,23 @@ public final class StepService {
             return;
         }
         if (leader == null) {
-            refuse(calls, replica.notLeader());
+            StepCall.refuse(calls, replica.notLeader());
             return;
         }
         Failure obstacle = leader.obstacle();
         if (obstacle == null) {
             log(replica, leader, calls);
         } else {
-            refuse(calls, obstacle);
+            StepCall.refuse(calls, obstacle);
         }
     }
 
-    private void log(Replica replica, Leadership leader, List<Call> calls) {
+    private void log(Replica replica, Leadership leader, List<StepCall> calls) {
         StepRequest.Builder all = StepRequest.newBuilder();
-        for (Call call : calls) {
-            all.addAllSteps(call.request.getStepsList());
-            leader.addHearsay(call.request.getDisksList());
-            for (Change step : call.request.getStepsList()) {
+        for (StepCall call : calls) {
+            all.addAllSteps(call.request().getStepsList());
+            leader.addHearsay(call.request().getDisksList());
+            for (Change step : call.request().getStepsList()) {
                 if (!step.getBackground()) {
                     leader.recordWrite(keyOf(step));
                 }
@@ -181,43 +178,24 @@ public final class StepService {
         }
     }
 
-    /** Gives each call its part of the entry's results. */
-    private void answer(Replica replica, List<Call> calls, StepReplyOrBuilder all) {
-        int next = 0;
-        int forwards = 0;
-        List<DiskProgress> disks = Iterables.any(calls, call -> call.request.getDisksCount() > 0)
-                ? replicas.rollback.progressOf(List.of(replica.raft().members()))
-                : List.of();
-        for (Call call : calls) {
-            StepReply.Builder part =
-                    StepReply.newBuilder().setFloor(all.getFloor()).addAllDisks(disks);
-            for (int i = 0; i < call.request.getStepsCount(); i++) {
-                StepReply.Result result = all.getResults(next++);
-                part.addResults(result);
-                if (result == StepReply.Result.FORWARD) {
-                    part.addForwards(all.getForwards(forwards++));
-                }
-            }
-            call.reply.accept(withHints(call.request, replica, part));
+    private void answer(Replica replica, List<StepCall> calls, StepReply.Builder all) {
+        if (Iterables.any(calls, call -> call.request().getDisksCount() > 0)) {
+            all.addAllDisks(replicas.rollback.progressOf(List.of(replica.raft().members())));
         }
-    }
-
-    private static void refuse(List<Call> calls, Failure failure) {
-        calls.forEach(call -> call.reply.accept(Message.newBuilder().setFailure(failure)));
+        survey();
+        all.setAllWritable(allWritableNanos != 0).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
+        StepCall.answer(calls, all.build(), (request, reply) -> addHints(request, replica, reply));
     }
 
     /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */
-    private Message.Builder withHints(StepRequest request, Replica replica, StepReply.Builder reply) {
+    private void addHints(StepRequest request, Replica replica, StepReply.Builder reply) {
         if (request.getGeneration() != replica.descriptor().getGeneration()) {
             Set<RangeHint> hints = new LinkedHashSet<>(Set.of(replica.hint()));
             addRoute(Wire.key(request.getKey()), hints);
             request.getStepsList().forEach(step -> addRoute(keyOf(step), hints));
             reply.addAllHints(hints);
         }
-        survey();
-        reply.setAllWritable(allWritableNanos != 0).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
-        reply.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
-        return Message.newBuilder().setStepReply(reply);
     }
 
     /** A moment ago by the causal clock, if every ground range here could take writes then. Otherwise 0. */
@@ -253,11 +231,11 @@ public final class StepService {
     /** Calls that have been proposed together. */
     private final class Entry implements Leadership.Outcome {
         private final Replica replica;
-        private final List<Call> calls;
+        private final List<StepCall> calls;
         private final long proposedNanos = services.loop().nanos();
         private long heldBytes;
 
-        Entry(Replica replica, List<Call> calls) {
+        Entry(Replica replica, List<StepCall> calls) {
             this.replica = replica;
             this.calls = calls;
         }
@@ -293,7 +271,7 @@ public final class StepService {
 
         void lost() {
             forwardedBytes -= heldBytes;
-            refuse(calls, replica.notLeader());
+            StepCall.refuse(calls, replica.notLeader());
         }
     }
 }

@@ -124,7 +124,7 @@ final class Fences {
             noteAwake();
             return tellIfGivenUp(message.getPeer().getFrom()) || !awaited.isEmpty() || isGivenUp(services.node());
         }
-        boolean refused = (message.hasStep() && tellIfGivenUp(message.getStep().getSender()))
+        boolean refused = (message.hasStep() && Wire.anySender(message.getStep(), this::tellIfGivenUp))
                 || (message.hasDropStep() && tellIfGivenUp(message.getDropStep().getSender()));
         if (refused) {
             reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the cluster has given up the sender's disk"));

@@ -8,6 +8,7 @@ import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.Failover;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.core.Replica;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 
 /** How near this server is to saturation, which of its ranges hold a crowd, and how far a crowd must give way. */
 public final class LoadEstimator {
+    /** In a large cluster, the servers form so many groups, each of which sends a crowd's steps through one of them. */
+    public static final int GROUPS = 20;
+
     /** A busy loop works in larger batches, but searches just queue. */
     private static final double FULL_QUERY_THREAD = 0.75;
 
@@ -155,10 +159,16 @@ public final class LoadEstimator {
      * the network that the searches need. A range with fewer steps than that waits for nothing.
      */
     public long restNanos(Replica replica) {
+        int senders = combinesSteps() ? GROUPS : services.map().serverCount() - Policy.COPIES;
         long roundTrip = peers.roundTripNanos();
         return traffic(replica).writes() * (double) roundTrip > 1e9 && !residency.isImporting()
-                ? Math.clamp((services.map().serverCount() - Policy.COPIES) * roundTrip, 0, MAX_REST_NANOS)
+                ? Math.clamp(senders * roundTrip, 0, MAX_REST_NANOS)
                 : 0;
+    }
+
+    /** With fewer servers, one longer rest is quicker than a rest at the home and another at its group's sender. */
+    public boolean combinesSteps() {
+        return services.map().serverCount() > 2 * GROUPS && services.version().current() >= Protocol.SINCE_0_5;
     }
 
     /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */

@@ -70,7 +70,8 @@ public final class Processor {
         return (long) (slowness * realNanos);
     }
 
-    private void spend(long nanos) {
+    /** Work that is not simulated. */
+    public void spend(long nanos) {
         freeAt = world.now() + backlogNanos() + starvation * nanos;
         spentNanos += nanos;
     }

@@ -11,6 +11,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.StepCall;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.admission.WriteBudget;
@@ -61,6 +62,7 @@ public final class GroundCaller {
     private final StepService local;
     public final WriteBudget room;
     final Forwarding forwarding;
+    final CrowdRoutes crowds;
     private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
@@ -78,6 +80,16 @@ public final class GroundCaller {
         this.room = room;
         this.forwarding =
                 new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route, this::isDown);
+        this.crowds = new CrowdRoutes(services, replicas);
+    }
+
+    /** Takes a request that is for this server's ground, or that it is to pass on. */
+    public void receive(StepRequest request, Consumer<Message.Builder> reply) {
+        if (request.getPassTo() == 0) {
+            local.handle(request, reply);
+        } else {
+            linkTo(request.getPassTo()).combine(new StepCall(request, reply));
+        }
     }
 
     /**
@@ -171,6 +183,7 @@ public final class GroundCaller {
 
     public void tick(long nowNanos) {
         forwarding.tick();
+        crowds.tick(nowNanos);
         targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
         links.values().removeIf(link -> link.isForgotten(nowNanos));
@@ -223,9 +236,13 @@ public final class GroundCaller {
         if (node == services.node()) {
             return null;
         }
-        GroundLink link = links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
+        GroundLink link = linkTo(node);
         link.wantedFor(range);
         return link;
+    }
+
+    private GroundLink linkTo(long node) {
+        return links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
     }
 
     void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
@@ -239,13 +256,14 @@ public final class GroundCaller {
             onReply.accept(reply);
         };
         if (link == null) {
-            local.handle(request.build(), reply -> replicas.beforeFlush(() -> heard.accept(reply.build())));
+            receive(request.build(), reply -> replicas.beforeFlush(() -> heard.accept(reply.build())));
             return;
         }
         long sentNanos = services.loop().nanos();
+        long ground = request.getPassTo() == 0 ? link.node : request.getPassTo();
         link.call(request, stepBytes, reply -> {
             allWritableNanos.compute(
-                    link.node, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
+                    ground, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
             heard.accept(reply);
         });
     }

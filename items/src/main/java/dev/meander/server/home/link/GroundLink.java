@@ -2,6 +2,8 @@ package dev.meander.server.home.link;
 
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
+import dev.meander.server.ground.StepCall;
+import dev.meander.server.range.LoadEstimator;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -31,6 +33,14 @@ final class GroundLink implements Detour.Traveller {
     private static final long WANTED_NANOS = 1_000_000_000L;
     private static final long FORGET_NANOS = 60_000_000_000L;
 
+    /** Has steps to send on a link. */
+    interface Waiter {
+        void endRest();
+
+        /** There may be room for them now. */
+        void flushSoon();
+    }
+
     private record Question(StepRequest.Builder request, Consumer<Message> onReply) {}
 
     final long node;
@@ -41,8 +51,10 @@ final class GroundLink implements Detour.Traveller {
     private final LinkWindow window = new LinkWindow();
     private final Map<LinkWindow.Sent, Consumer<Message>> awaited = new LinkedHashMap<>();
     private final List<Question> questions = new ArrayList<>();
-    private final Set<GroundTarget> waiting = new LinkedHashSet<>();
-    private final Set<GroundTarget> resting = new LinkedHashSet<>();
+    private final Set<Waiter> waiting = new LinkedHashSet<>();
+    private final Set<Waiter> resting = new LinkedHashSet<>();
+    private final Combiner combiner;
+    private long combinedNanos = Long.MIN_VALUE / 2;
     private long restEndNanos = Long.MIN_VALUE / 2;
     /** Those of some range on the server, which are likely to reach it. */
     private Members neighbours = Members.getDefaultInstance();
@@ -60,16 +72,28 @@ final class GroundLink implements Detour.Traveller {
         this.caller = caller;
         this.node = node;
         this.detour = new Detour(services, node, this);
+        this.combiner = new Combiner(services.node(), caller, this);
         window.shareAmong(services.map().serverCount());
     }
 
     void wantedFor(Members members) {
+        neighbours = members;
+        wanted();
+    }
+
+    /** Passes on a call of any server's homes. */
+    void combine(StepCall call) {
+        wanted();
+        combinedNanos = wantedNanos;
+        combiner.add(call);
+    }
+
+    private void wanted() {
         long now = services.loop().nanos();
         if (window.isSilent(now) && isUntested(now) && now - wantedNanos > WANTED_NANOS && awaited.isEmpty()) {
             // Or a server that has long been back would count against a range's majority without being asked.
             window.reset();
         }
-        neighbours = members;
         wantedNanos = now;
     }
 
@@ -104,18 +128,19 @@ final class GroundLink implements Detour.Traveller {
     }
 
     /** The target is flushed once there is room. */
-    void await(GroundTarget target) {
-        waiting.add(target);
-        caller.flushSoon(this);
+    void await(Waiter target) {
+        if (waiting.add(target)) {
+            caller.flushSoon(this);
+        }
     }
 
     /** Lets the target send so long after the last such burst, together with all others that rest. */
-    void rest(GroundTarget target, long nanos) {
+    void rest(Waiter target, long nanos) {
         if (resting.add(target) && resting.size() == 1) {
             long now = services.loop().nanos();
             restEndNanos = Math.max(now, restEndNanos + nanos);
             services.loop().schedule(restEndNanos - now, () -> {
-                resting.forEach(GroundTarget::endRest);
+                resting.forEach(Waiter::endRest);
                 resting.clear();
             });
         }
@@ -134,6 +159,7 @@ final class GroundLink implements Detour.Traveller {
     /** After the ranges have sent their steps. */
     void flush() {
         long now = services.loop().nanos();
+        combiner.flush();
         if (!questions.isEmpty() && (sentInFlush || window.mayAsk(now))) {
             questions.forEach(question -> awaited.put(send(question.request, 0), question.onReply));
             questions.clear();
@@ -152,7 +178,13 @@ final class GroundLink implements Detour.Traveller {
 
     void tick(long nowNanos) {
         detour.tick(nowNanos);
-        window.shareAmong(services.map().serverCount());
+        window.shareAmong(
+                nowNanos - combinedNanos < WANTED_NANOS
+                        ? LoadEstimator.GROUPS
+                        : services.map().serverCount());
+        if (!combiner.isIdle()) {
+            combiner.flushSoon();
+        }
         if (window.owesReply() || !awaited.isEmpty()) {
             awaited.keySet().stream()
                     .filter(call -> call.quick() && nowNanos - call.nanos() > window.patienceNanos())
@@ -225,7 +257,7 @@ final class GroundLink implements Detour.Traveller {
             long room = window.room(now);
             if (room > 0) {
                 share = Math.max(1, room / waiting.size());
-                waiting.forEach(GroundTarget::flushSoon);
+                waiting.forEach(Waiter::flushSoon);
                 waiting.clear();
                 caller.flushSoon(this);
             } else if (now < window.stepsDueNanos()) {

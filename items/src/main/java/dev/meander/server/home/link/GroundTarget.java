@@ -22,17 +22,22 @@ import org.jspecify.annotations.Nullable;
  * Takes steps to the leader of one ground range, in batches, until each has been taken. While the leader is lost
  * only empty requests go, and the steps wait here.
  */
-final class GroundTarget {
+final class GroundTarget implements GroundLink.Waiter {
     private static final long LATELY_NANOS = 2_500_000_000L;
     private static final int MAX_REQUEST_BYTES = 256 << 10;
+    /** A call that has taken this long by way of a {@link Combiner} is repeated without it, to see who is silent. */
+    private static final long COMBINED_PATIENCE_NANOS = 1_000_000_000L;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
         final long node;
+        final boolean combined;
         final long sentNanos;
         final List<Step> steps;
 
-        Call(long node, long sentNanos, List<Step> steps) {
+        Call(long node, boolean combined, long sentNanos, List<Step> steps) {
+            this.combined = combined;
             this.node = node;
             this.sentNanos = sentNanos;
             this.steps = steps;
@@ -62,9 +67,9 @@ final class GroundTarget {
     private boolean due;
     private boolean probing;
     private boolean notesFull;
-    /** For how long the range has asked that steps be gathered. */
-    private long restNanos;
-    /** Those that wait have been gathered for that long. */
+    /** A combined call has come to nothing, so calls go straight to the leader until it answers one. */
+    private boolean direct;
+    /** The steps that wait have been gathered for as long as a crowd's must be. */
     private boolean rested;
 
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
@@ -148,6 +153,8 @@ final class GroundTarget {
     }
 
     void tick(long nowNanos) {
+        direct |= calls.removeIf(call ->
+                call.combined && nowNanos - call.sentNanos > COMBINED_PATIENCE_NANOS && steps.addAll(call.steps));
         survey();
         if (isDown()) {
             steps.replaceAll(caller.forwarding::lighten);
@@ -226,12 +233,14 @@ final class GroundTarget {
         flushSoon();
     }
 
-    void endRest() {
+    @Override
+    public void endRest() {
         rested = true;
         flushSoon();
     }
 
-    void flushSoon() {
+    @Override
+    public void flushSoon() {
         if (!due) {
             due = true;
             caller.flushSoon(this);
@@ -239,11 +248,15 @@ final class GroundTarget {
     }
 
     private void sendWhatFits() {
-        GroundLink link = link(leader.node());
         if (calls.isEmpty() && isSilent(leader.node())) {
             leader.missed(leader.nextVoter(hint), !probes.isEmpty());
             return;
         }
+        long restNanos = caller.crowds.restNanos(key);
+        long hop = restNanos == 0 || direct
+                ? leader.node()
+                : caller.crowds.firstHop(leader.node(), hint.getRange().getMembers(), this::isPrompt);
+        GroundLink link = link(hop);
         if (link != null && restNanos > 0 && !rested) {
             link.rest(this, restNanos);
             return;
@@ -256,7 +269,7 @@ final class GroundTarget {
                 bytes += steps.get(sent++).change().getSerializedSize();
             }
             room -= bytes;
-            sendSteps(link, new ArrayList<>(steps.subList(from, sent)), bytes);
+            sendSteps(link, hop != leader.node(), new ArrayList<>(steps.subList(from, sent)), bytes);
         }
         steps.subList(0, sent).clear();
         if (link != null && !steps.isEmpty()) {
@@ -268,10 +281,15 @@ final class GroundTarget {
         return caller.link(to, hint.getRange().getMembers());
     }
 
-    private void sendSteps(@Nullable GroundLink link, List<Step> batch, int bytes) {
-        Call call = new Call(leader.node(), services.loop().nanos(), batch);
+    private boolean isPrompt(long node) {
+        GroundLink link = link(node);
+        return link == null || link.mayRelay();
+    }
+
+    private void sendSteps(@Nullable GroundLink link, boolean combined, List<Step> batch, int bytes) {
+        Call call = new Call(leader.node(), combined, services.loop().nanos(), batch);
         calls.add(call);
-        StepRequest.Builder request = request(batch.getFirst().key());
+        StepRequest.Builder request = request(batch.getFirst().key()).setPassTo(combined ? call.node : 0);
         batch.forEach(step -> request.addSteps(step.change()));
         caller.call(link, request, bytes, reply -> {
             if (!calls.remove(call)) {
@@ -279,11 +297,23 @@ final class GroundTarget {
             }
             if (reply.hasFailure()) {
                 steps.addAll(batch);
-                failed(call.node, reply.getFailure());
+                refused(call, reply.getFailure());
             } else {
                 taken(call, reply.getStepReply());
             }
         });
+    }
+
+    private void refused(Call call, Failure failure) {
+        boolean aboutRange =
+                failure.getCode() == Failure.Code.MISROUTED || failure.getCode() == Failure.Code.OVERLOADED;
+        if (call.combined && !aboutRange) {
+            // The fault may be the combiner's, or that of another home.
+            direct = true;
+            flushSoon();
+        } else {
+            failed(call.node, failure);
+        }
     }
 
     private void taken(Call call, StepReply reply) {
@@ -292,7 +322,8 @@ final class GroundTarget {
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
         notesFull = reply.getNotesFull();
-        restNanos = 1000L * reply.getRestMicros();
+        direct &= call.combined;
+        caller.crowds.asked(hint.getRange(), 1000L * reply.getRestMicros(), now);
         reply.getHintsList().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
