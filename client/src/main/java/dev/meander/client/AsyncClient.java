@@ -21,6 +21,7 @@ import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.LastingCount;
 import dev.meander.client.internal.read.LayerCount;
+import dev.meander.client.internal.read.MultiGet;
 import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
@@ -29,11 +30,13 @@ import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.Concurrently;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
@@ -166,6 +169,32 @@ public final class AsyncClient implements AutoCloseable {
             ItemName name = Checks.name(layer, id);
             return call((scope, done) -> new Get(scope, name, withValue, done).resume());
         });
+    }
+
+    /**
+     * The result of a {@link #get} for each, in order, with far fewer messages. They are not read at one instant. Fails as a whole
+     * with more than 10,000 keys, or more than {@code maxAnswerBytes} of items.
+     */
+    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys) {
+        return getAll(keys, true);
+    }
+
+    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAllWithoutValues(List<ItemKey> keys) {
+        return getAll(keys, false);
+    }
+
+    private CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys, boolean withValues) {
+        if (keys.size() > RequestLimits.MAX_READS) {
+            return CompletableFuture.failedFuture(new MeanderException(
+                    ErrorCode.TOO_LARGE, "a call can get at most " + RequestLimits.MAX_READS + " items"));
+        }
+        List<ItemName> names = keys.stream().map(key -> key.name).toList();
+        return call((scope, done) -> new MultiGet(scope, names, withValues, done).start());
+    }
+
+    /** The result of each search, in order. Only a few run at once, so any number may be given. */
+    public CompletableFuture<List<ReadResult<Answer>>> searchAll(List<Search> searches) {
+        return Concurrently.map(searches, search -> search(search).handle(ReadResult::of));
     }
 
     /** The whole answer. */

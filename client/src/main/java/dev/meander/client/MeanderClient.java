@@ -119,6 +119,18 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.getWithoutValue(layer, id));
     }
 
+    public List<ReadResult<Optional<Item>>> getAll(List<ItemKey> keys) {
+        return await(() -> async.getAll(keys));
+    }
+
+    public List<ReadResult<Optional<Item>>> getAllWithoutValues(List<ItemKey> keys) {
+        return await(() -> async.getAllWithoutValues(keys));
+    }
+
+    public List<ReadResult<Answer>> searchAll(List<Search> searches) {
+        return await(() -> async.searchAll(searches));
+    }
+
     public Answer search(Search search) {
         return await(() -> async.search(search));
     }

@@ -12,6 +12,10 @@ public final class RequestLimits {
     public static final int MAX_LAYERS = 256;
     public static final int MAX_SPANS = 16_384;
     public static final int MAX_PLACES = 1000;
+
+    /** Of one call for many reads. */
+    public static final int MAX_READS = 10_000;
+
     public static final int MAX_WRITES = 16_384;
     public static final int MAX_INSERT_BYTES = 2 << 20;
 
@@ -33,6 +37,7 @@ public final class RequestLimits {
                         ? atMost(MAX_LAYERS, "layers")
                         : request.getHistory().getSpansCount() > MAX_SPANS ? atMost(MAX_SPANS, "spans") : null;
             case FETCH -> request.getFetch().getPlacesCount() > MAX_PLACES ? atMost(MAX_PLACES, "places") : null;
+            case LOCATE -> request.getLocate().getMoreNamesCount() > MAX_PLACES ? atMost(MAX_PLACES, "names") : null;
             case WRITE -> request.getWrite().getWritesCount() > MAX_WRITES ? atMost(MAX_WRITES, "writes") : null;
             // Fields that this version does not know are logged with it.
             case INSERT ->

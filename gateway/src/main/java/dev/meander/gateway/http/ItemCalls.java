@@ -5,6 +5,7 @@ import static dev.meander.gateway.common.Errors.invalid;
 import com.google.common.collect.Lists;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
+import dev.meander.client.ItemKey;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -28,22 +30,38 @@ final class ItemCalls {
 
     private static final int PREVIEW_BYTES = 256;
 
-    private static final Set<ErrorCode> CLUSTER_FAULTS =
+    static final Set<ErrorCode> CLUSTER_FAULTS =
             Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN);
 
     private ItemCalls() {}
 
+    /** A get, and how its item is to be shown. */
+    record Asked(ItemKey key, ItemsJson.Style style, boolean preview) {
+        static Asked of(String layer, String id, Target target) {
+            ItemsJson.Style style =
+                    new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
+            boolean preview = target.flag("preview", false);
+            target.refuseOthers();
+            return new Asked(ItemKey.of(layer, id), style, preview);
+        }
+
+        Item shown(Optional<Item> found) {
+            Item whole = found.orElseThrow(() -> new MeanderException(
+                    ErrorCode.NOT_FOUND,
+                    "layer " + Errors.quote(key.layer()) + " has no item " + Errors.quote(key.id()),
+                    false));
+            return preview ? previewOf(whole) : whole;
+        }
+    }
+
     static void get(Exchange exchange) {
         Target target = exchange.target();
-        ItemsJson.Style style =
-                new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
-        boolean preview = target.flag("preview", false);
-        target.refuseOthers();
+        Asked asked = Asked.of(layer(target), id(target), target);
+        ItemsJson.Style style = asked.style;
         exchange.reply(
                 SearchCalls.contentType(style),
                 exchange.worker().get(layer(target), id(target), style.values()).thenApply(found -> {
-                    Item whole = found.orElseThrow(() -> absent(target));
-                    Item item = preview ? previewOf(whole) : whole;
+                    Item item = asked.shown(found);
                     exchange.requireRoom(style.values() ? item.value().length : 0);
                     return ItemsJson.item(item, style);
                 }));
@@ -133,12 +151,6 @@ final class ItemCalls {
                 item.version(),
                 item.fields(),
                 item.timeLeft());
-    }
-
-    private static MeanderException absent(Target target) {
-        return new MeanderException(
-                ErrorCode.NOT_FOUND,
-                "layer " + Errors.quote(layer(target)) + " has no item " + Errors.quote(id(target)));
     }
 
     private static String layer(Target target) {

@@ -64,6 +64,7 @@ record Route(
                 of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),
                 of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
                 of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
+                of("reads", HttpMethod.POST, "v1/reads", Access.READ, ManyReads::run),
                 of("batch", HttpMethod.POST, "v1/batch", Access.WRITE, ItemCalls::batch),
                 of("changes", HttpMethod.GET, "v1/changes", Access.READ, FeedCalls::changes),
                 of("changes", HttpMethod.POST, "v1/changes", Access.READ, FeedCalls::changesWithBody),

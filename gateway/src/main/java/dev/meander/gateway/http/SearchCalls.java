@@ -32,8 +32,11 @@ final class SearchCalls {
     }
 
     static void count(Exchange exchange) {
-        Target target = exchange.target();
-        count(exchange, target.has("south") ? edges(target) : circle(target));
+        count(exchange, boxOrCircle(exchange.target()));
+    }
+
+    static Search boxOrCircle(Target target) {
+        return target.has("south") ? edges(target) : circle(target);
     }
 
     static void countWithin(Exchange exchange) {
@@ -54,7 +57,7 @@ final class SearchCalls {
         exchange.reply(exchange.worker().client().count(search).thenApply(Json::count));
     }
 
-    private static Search matching(Target target, Search area) {
+    static Search matching(Target target, Search area) {
         List<String> layers = target.all("layer");
         Search search = layers.isEmpty() ? area : area.layers(layers);
         for (String condition : target.all("where")) {
@@ -67,7 +70,14 @@ final class SearchCalls {
     }
 
     private static void answer(Exchange exchange, Search area) {
-        Target target = exchange.target();
+        Asked asked = asked(exchange.target(), area);
+        AnswerStream.send(exchange, asked.search, asked.style, asked.explain);
+    }
+
+    /** A search, and how its answer is to be shown. */
+    record Asked(Search search, ItemsJson.Style style, boolean explain) {}
+
+    static Asked asked(Target target, Search area) {
         Search search = matching(target, area);
         String limit = target.optional("limit");
         search = limit == null ? search : search.nearest(limit(limit));
@@ -80,14 +90,14 @@ final class SearchCalls {
                 new ItemsJson.Style(wantsGeoJson(target), target.flag("values", true), target.flag("versions", false));
         boolean explain = target.flag("explain", false);
         target.refuseOthers();
-        AnswerStream.send(exchange, style.values() ? search : search.withoutValues(), style, explain);
+        return new Asked(style.values() ? search : search.withoutValues(), style, explain);
     }
 
-    private static Search circle(Target target) {
+    static Search circle(Target target) {
         return Search.circle(target.number("lat"), target.number("lon"), target.number("radius_m"));
     }
 
-    private static Search edges(Target target) {
+    static Search edges(Target target) {
         return centred(
                 target,
                 Search.box(

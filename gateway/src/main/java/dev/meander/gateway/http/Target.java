@@ -27,6 +27,9 @@ final class Target {
     private final Map<String, List<String>> parameters = new LinkedHashMap<>();
     private final Set<String> known = new LinkedHashSet<>();
 
+    /** With no path, for parameters that come in a body. */
+    Target() {}
+
     /** Splits before it decodes, so an encoded slash stays inside its segment. A plus is a space only in the query. */
     Target(String target) {
         String uri = target;
@@ -95,11 +98,16 @@ final class Target {
         return values.isEmpty() ? null : values.getFirst();
     }
 
-    double number(String name) {
+    String required(String name) {
         String text = optional(name);
         if (text == null) {
             throw invalid(name + " is missing");
         }
+        return text;
+    }
+
+    double number(String name) {
+        String text = required(name);
         // Many languages print 1e+06, and few callers think to encode a number.
         double number = Text.decimal(text.replace("e ", "e+").replace("E ", "E+"));
         if (Double.isNaN(number)) {

@@ -52,7 +52,7 @@ public final class ItemsJson {
         return json.out.take();
     }
 
-    void add(Item item) {
+    public void add(Item item) {
         open(item.layer());
         Strings.add(out, item.id());
         position(item.lat(), item.lon());

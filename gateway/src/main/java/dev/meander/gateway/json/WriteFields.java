@@ -60,23 +60,28 @@ public final class WriteFields {
 
     /** A bad element spoils only itself. */
     public static List<Entry> batch(byte[] body) {
+        return list(body, "writes", MAX_BATCH, json -> read(json).entry());
+    }
+
+    /** Of a body that has only an array of this name. */
+    static <T> List<T> list(byte[] body, String name, int most, Function<JsonParser, T> element) {
         return parse(body, json -> {
             if (json.currentToken() != JsonToken.START_OBJECT
-                    || !"writes".equals(json.nextName())
+                    || !name.equals(json.nextName())
                     || json.nextToken() != JsonToken.START_ARRAY) {
-                throw invalid("a batch is {\"writes\": [...]}");
+                throw invalid("a batch is {\"" + name + "\": [...]}");
             }
-            List<Entry> entries = new ArrayList<>();
+            List<T> elements = new ArrayList<>();
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                if (entries.size() == MAX_BATCH) {
-                    throw new MeanderException(ErrorCode.TOO_LARGE, "a batch is limited to " + MAX_BATCH + " writes");
+                if (elements.size() == most) {
+                    throw new MeanderException(ErrorCode.TOO_LARGE, "a batch is limited to " + most + " " + name);
                 }
-                entries.add(read(json).entry());
+                elements.add(element.apply(json));
             }
             if (json.nextToken() != JsonToken.END_OBJECT) {
-                throw invalid("a batch has no field but \"writes\"");
+                throw invalid("a batch has no field but \"" + name + "\"");
             }
-            return entries;
+            return elements;
         });
     }
 

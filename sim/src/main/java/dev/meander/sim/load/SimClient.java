@@ -10,9 +10,11 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
+import dev.meander.client.ItemKey;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
+import dev.meander.client.ReadResult;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Position;
@@ -36,11 +38,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,6 +191,23 @@ public final class SimClient {
                             item -> withoutDistance(item.stream().toList()));
                 }
             }
+        });
+    }
+
+    /** Each result is checked as a get of its own. */
+    void getAll(List<Name> names, Runnable done) {
+        begin(() -> {
+            running += names.size() - 1;
+            CompletableFuture<List<ReadResult<Optional<Item>>>> all = client.getAll(names.stream()
+                    .map(name -> ItemKey.of(name.layer(), name.id()))
+                    .toList());
+            IntStream.range(0, names.size())
+                    .forEach(i -> new Reading(Question.get(names.get(i)), Pace.EAGER, _ -> {})
+                            .once(
+                                    all.thenApply(results -> results.get(i).get()),
+                                    item -> withoutDistance(item.stream().toList())));
+            world.count("read.many");
+            await(all, (_, _) -> done.run());
         });
     }
 

@@ -280,6 +280,13 @@ public final class Workload {
     }
 
     private void read(SimClient client) {
+        if (world.chance(0.04)) {
+            List<Name> names = Stream.generate(() -> world.pick(world.chance(0.5) ? bouncers : drifters).name)
+                    .limit(world.between(1, 30))
+                    .toList();
+            client.getAll(names, () -> rest(() -> read(client)));
+            return;
+        }
         Pace pace = world.chance(0.5) ? Pace.EAGER : new Pace(world.between(MILLIS, 400 * MILLIS), 0.01);
         read(client, question(), pace);
     }

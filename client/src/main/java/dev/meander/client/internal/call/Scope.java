@@ -83,6 +83,11 @@ public final class Scope {
         group.active.add(this);
     }
 
+    /** For a part of this call that may fail by itself. It has the time that this has left, and its maker must end it. */
+    public Scope part(Consumer<MeanderException> onPartFailure) {
+        return new Scope(cluster, options, group, deadlineNanos, onPartFailure);
+    }
+
     /** Takes one of the client's places for reads, or fails the call. */
     public boolean admit() {
         admitted = true;

@@ -1,5 +1,6 @@
 package dev.meander.server.home.write;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -77,7 +78,9 @@ public final class LocateService {
     public void handle(LocateRequest request, Caller reply) {
         ItemName name = ItemName.isWellFormed(request.getName()) ? ItemName.of(request.getName()) : null;
         Key key = name != null ? name.homeKey() : new Key(request.getFrom().getCell(), 0);
-        if (!Span.HOMES.contains(key) || (name == null && !request.getName().isEmpty())) {
+        if (!Span.HOMES.contains(key)
+                || (name == null && !request.getName().isEmpty())
+                || !Iterables.all(request.getMoreNamesList(), ItemName::isWellFormed)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "malformed layer, id or home key"));
             return;
         }
@@ -141,7 +144,7 @@ public final class LocateService {
             }
             LocateReply found = made.getLocateReply();
             if (made.hasFailure()
-                    || (name != null && found.getPlacesCount() + found.getArrivingCount() > 0)
+                    || (name != null && found.getPlacesCount() + found.getArrivingCount() > request.getMoreNamesCount())
                     || (isLed() && home.pairGate.mayShow(madeAt))) {
                 return made;
             }
@@ -185,6 +188,7 @@ public final class LocateService {
                 HomeRow row = state.table().get(name);
                 add(state, name, row, found);
                 addFormer(state, name, row, found);
+                request.getMoreNamesList().forEach(other -> addIfKnown(state, ItemName.of(other), found));
             } else if (request.getCountItems() || countsLayers()) {
                 if (!home.span().start().equals(key)) {
                     return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
@@ -196,6 +200,14 @@ public final class LocateService {
                 list(state, key.cell(), request, (state.resident() ? end : Key.min(end, readUpTo)).cell(), found);
             }
             return clock.tell(Message.newBuilder()).setLocateReply(found);
+        }
+
+        void addIfKnown(HomeState state, ItemName other, LocateReply.Builder found) {
+            if (home.span().contains(other.homeKey()) && state.rows().knows(other) && !state.isInRestore()) {
+                add(state, other, state.table().get(other), found);
+            } else {
+                found.addUnanswered(other.toWire());
+            }
         }
 
         boolean isLed() {
