@@ -110,7 +110,10 @@ final class Surge {
             String text = "%8d %7d".formatted(micros.getValueAtPercentile(99) / 1000, failed);
             failedInAll += failed;
             failed = 0;
-            (second < 0 ? calmMicros : surgeMicros).add(micros);
+            // In the first second, links are being opened.
+            if (second > -CALM_SECONDS) {
+                (second < 0 ? calmMicros : surgeMicros).add(micros);
+            }
             micros.reset();
             return text;
         }
