@@ -92,7 +92,10 @@ final class Gossip {
                 .setFeed(reply.getFeed())
                 .setPosition(reply.getPosition())
                 .build();
-        if (reply.getMore() && peers.contains(peer)) {
+        if (reply.getMore() && host.map().isWhole()) {
+            // A zone's loss changes every range, just as the loop has its elections to hold.
+            peer.dueNanos = now;
+        } else if (reply.getMore() && peers.contains(peer)) {
             pull(peer);
         }
     }
