@@ -3,6 +3,7 @@ package dev.meander.server.rollback;
 import static dev.meander.server.rollback.RollbackDetector.BEAT_TICKS;
 
 import com.google.common.collect.Sets;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.PairReport;
 import java.util.HashMap;
 import java.util.List;
@@ -97,8 +98,10 @@ final class PairReporter {
         ticks++;
         boolean changed = partners.values().removeIf(partner -> ticks - partner.neededTick > KEEP_TICKS);
         changed |= takeParted(parted);
-        if (changed || report.getSerial() == 0 || (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS)) {
+        if (changed || report.getSerial() == 0) {
             report();
+        } else if (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS) {
+            renew();
         } else if (recordedSerial < report.getSerial() && (ticks - reportedTick) % RESEND_TICKS == 0) {
             send(owner.recorders().sample().members());
         }
@@ -119,11 +122,26 @@ final class PairReporter {
         return !parted.equals(before);
     }
 
-    private void report() {
+    /** Only to the sample while that is enough, or one late second would leave all servers calling all others. */
+    private void renew() {
+        ClusterQuorum sample = owner.recorders().sample();
+        if (sample.isMetBy(node -> has(node, report.getSerial()))) {
+            describe();
+            send(sample.members());
+        } else {
+            report();
+        }
+    }
+
+    private void describe() {
         report = owner.describe(partners.keySet())
                 .setSerial(report.getSerial() + 1)
                 .build();
         reportedTick = ticks;
+    }
+
+    private void report() {
+        describe();
         Recorders recorders = owner.recorders();
         boolean overdue = partners.values().stream()
                 .anyMatch(partner -> partner.serial > recordedSerial && ticks - partner.addedTick >= BEAT_TICKS);

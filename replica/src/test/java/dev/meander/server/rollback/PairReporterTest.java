@@ -1,0 +1,60 @@
+package dev.meander.server.rollback;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.server.base.ClusterQuorum;
+import dev.meander.wire.PairReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PairReporterTest implements PairReporter.Owner {
+    private final Recorders recorders = new Recorders(new ClusterQuorum(
+            LongStream.rangeClosed(1, 400).boxed().collect(toMap(node -> node, node -> "z" + node % 3))));
+    private final PairReporter reporter = new PairReporter(this, 1);
+    private final Map<Long, PairReport> sent = new HashMap<>();
+
+    @Test
+    void renewalsGoBackToTheSampleButAllHearOfThePairsEnd() {
+        assertThat(beat()).as("told while the sample is late").isEqualTo(399);
+        assertThat(reporter.isRecorded(2)).isTrue();
+        assertThat(beat()).isBetween(14, 15);
+
+        sent.clear();
+        reporter.setParted(List.of(2L));
+        assertThat(sent).hasSize(399);
+    }
+
+    /** How many servers are sent a report. They answer at the end. */
+    private int beat() {
+        sent.clear();
+        var _ = reporter.isRecorded(2);
+        for (int i = 0; i < RollbackDetector.BEAT_TICKS; i++) {
+            reporter.tick(List.of());
+        }
+        sent.forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
+        return sent.size();
+    }
+
+    @Override
+    public Recorders recorders() {
+        return recorders;
+    }
+
+    @Override
+    public PairReport.Builder describe(Set<Long> partners) {
+        return PairReport.newBuilder();
+    }
+
+    @Override
+    public void send(long node, PairReport report) {
+        sent.put(node, report);
+    }
+
+    @Override
+    public void recorded() {}
+}
