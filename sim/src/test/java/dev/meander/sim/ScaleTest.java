@@ -13,6 +13,8 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.Members;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +36,24 @@ class ScaleTest {
                         .as(what)
                         .isPositive()
                         .isLessThan((what.equals(Costs.LINKS) ? 2 : 1.2) * requireNonNull(small.get(what))));
+    }
+
+    /** Each run also starts clients, loses a zone and a server under load, checks its history and holds a barrier. */
+    @Test
+    void threeTimesTheServersDoNotCostEachMuchMore() {
+        Meter.Reading small = idle(24);
+        Meter.Reading large = idle(72);
+
+        assertThat(large.ranges()).isGreaterThan(2 * small.ranges());
+        assertThat(large.meanMessages()).isLessThan(1.5 * small.meanMessages());
+        assertThat(large.meanLinks()).isLessThan(2 * small.meanLinks());
+    }
+
+    private static Meter.Reading idle(int servers) {
+        return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream())).stream()
+                .filter(reading -> reading.phase().equals("after the restart"))
+                .findAny()
+                .orElseThrow();
     }
 
     @Test
