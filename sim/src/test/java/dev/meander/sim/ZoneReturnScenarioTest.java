@@ -4,14 +4,19 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
+import dev.meander.geo.Key;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +56,32 @@ class ZoneReturnScenarioTest {
 
         assertThat(outcomes).hasSize(1800);
         assertThat(outcomes.stream().filter(outcome -> !outcome.saved())).isEmpty();
+    }
+
+    /** Links come back one by one. This home has those to its own replicas, and none yet to the ground's other two. */
+    @Test
+    void aHomeDoesNotTakeItsOwnReplicasWordForALostMajority() {
+        Stage stage = new Stage(1, 9, Map.of());
+        Edit edit = Edit.put(bike(0), stage.town.place());
+        Key home = bike(0).stored().homeKey();
+        Key ground = Stage.key(bike(0), requireNonNull(edit.place()));
+        List<Machine> all = stage.cluster.machines;
+        Machine returning = all.getFirst();
+        stage.rest();
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.place(Key.CONTROL, all.subList(6, 9));
+        stage.place(home, all.subList(0, 3));
+        stage.place(ground, List.of(returning, all.get(4), all.get(5)));
+        stage.lead(home, returning);
+        Runnable heal = stage.cluster.network.separate(
+                List.of(returning.computer), List.of(all.get(4).computer, all.get(5).computer));
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(stage.client.writeNow(edit).error()).isNull();
+        assertThat(stage.leader(home)).isSameAs(returning);
+        heal.run();
+        stage.finish();
     }
 
     private void write(Stage stage, int writes, long gapNanos) {

@@ -12,9 +12,6 @@ import java.util.Map;
  * that at first hand, and would have to ask before most writes.
  */
 final class WritableSurvey {
-    /** Among fewer, a link is quiet only while there is time to spare, and asking gives the more recent answer. */
-    private static final int LEAST_SERVERS = 17;
-
     /** A report waits for a tick, and what it says may be two more old. */
     private static final long SLACK_NANOS = 350 * Timing.MILLI;
 
@@ -36,7 +33,7 @@ final class WritableSurvey {
         ClusterMap map = host.map();
         WritableGround.Builder next = WritableGround.newBuilder();
         long since = host.calls().causalClock().now() - Timing.report(map) - SLACK_NANOS;
-        if (map.serverCount() >= LEAST_SERVERS && since > 0) {
+        if (since > 0) {
             next.setSinceNanos(since);
             map.servers().stream()
                     .map(Server::getId)

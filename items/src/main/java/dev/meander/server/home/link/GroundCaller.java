@@ -46,6 +46,9 @@ public final class GroundCaller {
     /** With the half second in which a server misses a peer, this is within the 5 s after which writes must be refused. */
     private static final long REPORTED_WRITABLE_NANOS = 4_200_000_000L;
 
+    /** Among fewer, a link is quiet only while there is time to spare, and asking gives the more recent answer. */
+    private static final int LEAST_SERVERS_TO_TRUST = 17;
+
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
 
     public interface Sender {
@@ -326,7 +329,15 @@ public final class GroundCaller {
         }
         Long writable = allWritableNanos.get(route.leader());
         return (writable != null && nowNanos - writable < ALL_WRITABLE_NANOS)
-                || (isReportedWritable(route.leader()) && (target == null || !target.isDown()));
+                || (services.map().serverCount() >= LEAST_SERVERS_TO_TRUST
+                        && isReportedWritable(route.leader())
+                        && (target == null || !target.isDown()));
+    }
+
+    boolean isServedElsewhere(Members range) {
+        return range.getVotersList().stream()
+                .map(Ids::nodeOf)
+                .anyMatch(node -> node != services.node() && isReportedWritable(node));
     }
 
     private boolean isReportedWritable(long node) {

@@ -380,7 +380,8 @@ final class GroundTarget implements GroundLink.Waiter {
                 asked,
                 failure,
                 services.loop().nanos() - probe.beganNanos
-                        > services.map().failover().electionNanos());
+                        > services.map().failover().electionNanos(),
+                caller.isServedElsewhere(hint.getRange().getMembers()));
         if (refusal == null) {
             caller.route(probe);
         } else {

@@ -34,9 +34,11 @@ final class Probe {
     /**
      * Returns why the write must be refused, or null to ask again. One replica's word is not enough: it may be the one
      * that is cut off, and a detour may yet reach the leader. It is {@code overdue} once it has waited out an election.
+     *
+     * @param servedElsewhere another of the range's servers has lately told the control range that it takes writes
      */
     @Nullable
-    Failure failed(RangeHint hint, long asked, Failure failure, boolean overdue) {
+    Failure failed(RangeHint hint, long asked, Failure failure, boolean overdue, boolean servedElsewhere) {
         // What was said under an outdated map, as by a server that has just returned, says nothing of the range today.
         if (!overdue && (hint.getTerm() != term || hint.getRange().getGeneration() != generation)) {
             term = hint.getTerm();
@@ -54,7 +56,7 @@ final class Probe {
         if (++failures <= hint.getRange().getMembers().getVotersCount()) {
             return null;
         }
-        if (refusal != null && (overdue || !disputed || leaderRefused)) {
+        if (refusal != null && (overdue || !(disputed || servedElsewhere) || leaderRefused)) {
             return refusal;
         }
         return overdue

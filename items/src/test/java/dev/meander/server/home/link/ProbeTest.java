@@ -17,11 +17,11 @@ class ProbeTest {
 
     @Test
     void theWordOfAFormerLeaderRefusesNothing() {
-        assertThat(probe.failed(hint(1, 1), 1, UNAVAILABLE, false)).isNull();
+        assertThat(probe.failed(hint(1, 1), 1, UNAVAILABLE, false, false)).isNull();
         for (int i = 0; i < 6; i++) {
-            assertThat(probe.failed(hint(2, 2), 3, MISROUTED, false)).isNull();
+            assertThat(probe.failed(hint(2, 2), 3, MISROUTED, false, false)).isNull();
         }
-        assertThat(probe.failed(hint(2, 2), 2, UNAVAILABLE, false)).isEqualTo(UNAVAILABLE);
+        assertThat(probe.failed(hint(2, 2), 2, UNAVAILABLE, false, false)).isEqualTo(UNAVAILABLE);
     }
 
     private static RangeHint hint(long term, long leader) {
