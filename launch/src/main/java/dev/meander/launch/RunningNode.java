@@ -98,6 +98,7 @@ final class RunningNode implements Node.Owner, AutoCloseable {
                         name = fresh.host().self().getName();
                         node = fresh;
                         metrics.memory = fresh::memoryUse;
+                        metrics.history = fresh::historyUse;
                     },
                     runtime);
             CompletableFuture.anyOf(started, ended).join();

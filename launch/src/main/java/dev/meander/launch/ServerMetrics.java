@@ -3,6 +3,7 @@ package dev.meander.launch;
 import dev.meander.gateway.common.StageHistograms;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.StageTimes;
+import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.ServerStage;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -28,6 +29,8 @@ final class ServerMetrics {
     /** Of the node that runs now. */
     volatile Supplier<MemoryUse> memory = () -> MemoryUse.UNKNOWN;
 
+    volatile Supplier<HistoryUse> history = () -> HistoryUse.UNKNOWN;
+
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Histogram loopDelay = seconds(
                     "loop_delay", "How late a task ran that was due on the loop 100 ms after the last")
@@ -49,6 +52,21 @@ final class ServerMetrics {
                 .register(registry);
         gauge("memory_limit_bytes", "memory.mb, as it is in force", () ->
                         (double) memory.get().limitBytes())
+                .register(registry);
+        gauge("history_bytes", "Disk that the change feed's history takes", () ->
+                        (double) history.get().bytes())
+                .register(registry);
+        gauge("history_limit_bytes", "history.mb", () -> (double) history.get().limitBytes())
+                .register(registry);
+        gauge(
+                        "history_age_seconds",
+                        "Age of the oldest block of the history",
+                        () -> history.get().ageMillis() / 1e3)
+                .register(registry);
+        gauge(
+                        "history_waiting_feeds",
+                        "Feeds that wait here for a change",
+                        () -> history.get().waitingFeeds())
                 .register(registry);
         ProcessMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

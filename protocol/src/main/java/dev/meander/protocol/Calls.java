@@ -296,7 +296,8 @@ public final class Calls {
     }
 
     private static boolean isServersRequest(Message message) {
-        return message.hasPeer()
+        return message.hasHistory()
+                || message.hasPeer()
                 || message.hasStep()
                 || message.hasDrop()
                 || message.hasUptime()

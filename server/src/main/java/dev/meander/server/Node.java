@@ -13,6 +13,7 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
+import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
@@ -50,6 +51,7 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Warmth;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used on its loop, but for searches, which may have threads of their own. */
@@ -150,7 +152,7 @@ public final class Node {
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
-        this.cluster = new ClusterService(host);
+        this.cluster = new ClusterService(host, this::historySources);
         this.feeds = new HistoryService(shared, replicas, cluster::call);
         this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
@@ -210,6 +212,11 @@ public final class Node {
         return services.counters().memory;
     }
 
+    /** For any thread. */
+    public HistoryUse historyUse() {
+        return services.counters().history;
+    }
+
     /** By range id. */
     public Map<Long, Long> appliedIndexes() {
         Map<Long, Long> applied = new TreeMap<>();
@@ -220,6 +227,10 @@ public final class Node {
     /** For a check from outside. */
     public Collection<Replica> groundReplicas() {
         return replicas.overlapping(Span.GROUND);
+    }
+
+    private Set<Long> historySources() {
+        return feeds.sources();
     }
 
     private void found() {

@@ -27,6 +27,10 @@ import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
+import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -87,6 +91,76 @@ class FeedScenarioTest {
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(40);
         stage.finish();
+    }
+
+    @Test
+    void aCursorOutlastsEveryDiskThatRecordedItsChanges() {
+        Stage stage = twoCities(16, 3, NO_MERGES);
+        Follower follower = follow(stage, false);
+
+        for (Machine machine : stage.cluster.machines) {
+            bounce(stage, 3);
+            machine.stop(true);
+            machine.wipe();
+            machine.start();
+            stage.world.runFor(10 * SECONDS);
+            stage.rest();
+        }
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(18);
+        stage.finish();
+    }
+
+    @Test
+    void aDrainEndsOnlyOnceItsHistoryIsCopied() {
+        Stage stage = new Stage(17, 6, Map.of("history.mb", "64"));
+        List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
+        Follower follower = follow(stage, false);
+        for (int i = 0; i < 300; i++) {
+            stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
+        }
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MILLIS);
+
+        for (Machine machine : old) {
+            ControlRequest drain = ControlRequest.newBuilder()
+                    .setDrain(DrainRequest.newBuilder().setName(machine.toString()))
+                    .build();
+            CompletableFuture<ControlReply> reply;
+            do {
+                stage.world.runFor(100 * MILLIS);
+                assertThat(stage.world.now()).isLessThan(600 * SECONDS);
+                reply = stage.client.client.control(drain);
+                stage.cluster.await("an answer", 30, reply::isDone);
+            } while (!reply.join().getDrain().getDone());
+            machine.stop(true);
+        }
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(300);
+    }
+
+    @Test
+    void aServerThatGetsARangeBackCopiesOnlyWhatItLacks() {
+        Stage stage = twoCities(18, 9, NO_MERGES);
+        List<List<Machine>> thirds = Lists.partition(stage.cluster.machines, 3);
+        stage.place(IN_PARIS, thirds.get(0));
+        Follower follower = follow(stage, false);
+
+        stage.cluster.network.setCensor(
+                message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
+        for (int third : List.of(1, 2, 1)) {
+            stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
+            stage.place(IN_PARIS, thirds.get(third));
+        }
+        stage.cluster.network.setCensor(message -> message);
+        stage.world.runFor(30 * SECONDS);
+
+        assertThat(thirds.get(1))
+                .allSatisfy(machine ->
+                        assertThat(machine.node().historyUse().bytes() / 60_000).isEqualTo(3));
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(3);
     }
 
     @Test
@@ -363,8 +437,12 @@ class FeedScenarioTest {
 
     @Test
     void aClusterThatIsNotUpgradedSaysSo() {
-        assertThatThrownBy(() -> call(Stage.atVersion(2, 11, 3, Map.of()), BIKES))
-                .hasMessageContaining("meander upgrade");
+        Stage stage = Stage.atVersion(2, 11, 3, Map.of());
+        long began = stage.world.now();
+
+        assertThatThrownBy(() -> call(stage, BIKES))
+                .hasRootCauseMessage("the change feed needs `meander upgrade` first");
+        assertThat(stage.world.now() - began).isLessThan(SECONDS / 2);
     }
 
     private static Stage twoCities(long seed, int servers, Map<String, String> settings) {

@@ -22,6 +22,7 @@ import dev.meander.wire.WireKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -248,7 +249,7 @@ class MembershipScenarioTest extends Servers {
     @Test
     void eachRequestNeedsItsAccess() {
         ClusterService service =
-                new ClusterService(cluster("a", 3).getFirst().node.host());
+                new ClusterService(cluster("a", 3).getFirst().node.host(), Set::of);
         Map<ControlRequest.Builder, Link.Access> needs = Map.of(
                 ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()), Link.Access.READ,
                 ControlRequest.newBuilder().setLayout(LayoutRequest.getDefaultInstance()), Link.Access.WRITE,

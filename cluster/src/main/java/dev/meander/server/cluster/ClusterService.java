@@ -16,7 +16,9 @@ import dev.meander.wire.StatusRequest;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server's part in the cluster: it joins, reports, gossips, and takes charge while it leads the control range. */
@@ -36,11 +38,12 @@ public final class ClusterService {
     private @Nullable Controller controller;
     private int forwarded;
 
-    public ClusterService(Host host) {
+    /** @param historySources the nodes from which this server has yet to copy history, whose drains wait for that */
+    public ClusterService(Host host, Supplier<Set<Long>> historySources) {
         this.host = host;
         route = new ControlRoute(host, this::answerHere);
         stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
-        reporter = new Reporter(host, route, stalls);
+        reporter = new Reporter(host, route, stalls, historySources);
         gossip = new Gossip(host);
         membership = new Membership(host, reporter::serversUp, gossip::isInTouch);
         reports = new ReportQueue(host.loop());

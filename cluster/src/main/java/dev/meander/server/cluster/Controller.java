@@ -228,6 +228,7 @@ final class Controller {
     private boolean isDrained(Server server) {
         return server.getState() == Server.State.DRAINING
                 && replicasOn(server) == 0
+                && !roster.isHistorySource(server)
                 // Just after the change, a move towards the server may be ordered and not show yet.
                 && host.loop().nanos() - roster.changedNanos() > Timing.SECOND;
     }

@@ -9,9 +9,12 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.Report;
 import dev.meander.wire.ReportOrBuilder;
 import dev.meander.wire.ReportReply;
+import dev.meander.wire.Server;
 import dev.meander.wire.TimeBounds;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the control range's leader that this server lives, and how the ranges that it leads are doing. */
@@ -24,10 +27,12 @@ final class Reporter {
     private final Host host;
     private final ControlRoute route;
     private final Stalls stalls;
+    private final Supplier<Set<Long>> historySources;
     /** By range id: what the leader of this epoch is known to have. */
     private Map<Long, RangeHint> told = Map.of();
 
     private long epoch;
+    private Set<Long> toldSources = Set.of();
     private boolean waiting;
     private long dueNanos;
     private long lookNanos;
@@ -43,7 +48,8 @@ final class Reporter {
     /** Likewise its copy of the cluster time, if it had any. */
     private @Nullable TimeBounds kept;
 
-    Reporter(Host host, ControlRoute route, Stalls stalls) {
+    Reporter(Host host, ControlRoute route, Stalls stalls, Supplier<Set<Long>> historySources) {
+        this.historySources = historySources;
         this.stalls = stalls;
         this.host = host;
         this.route = route;
@@ -81,7 +87,9 @@ final class Reporter {
                 .setTight(!host.hasRoomToSpare())
                 .setDisk(host.diskState());
         Map<Long, RangeHint> led = new HashMap<>();
-        boolean news = false;
+        Set<Long> sources = historySources.get();
+        // A drain must hear of it before the move ends.
+        boolean news = sources.stream().anyMatch(node -> !toldSources.contains(node) && isDraining(node));
         for (Host.LocalRange local : host.ranges()) {
             if (local.leading()) {
                 long id = local.hint().getRange().getId();
@@ -100,6 +108,8 @@ final class Reporter {
         }
         if (send) {
             waiting = true;
+            toldSources = sources;
+            report.addAllHistorySources(sources);
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report.setWritableNanos(host.writableNanos()));
             if (reading != null) {
@@ -114,6 +124,11 @@ final class Reporter {
                     ControlRequest.newBuilder().setReport(report).build(),
                     reply -> answered(reply, led, now, wallMillis));
         }
+    }
+
+    private boolean isDraining(long node) {
+        Server server = host.map().server(node);
+        return server != null && server.getState() == Server.State.DRAINING;
     }
 
     private void answered(Message message, Map<Long, RangeHint> led, long sentNanos, long sentMillis) {

@@ -59,6 +59,7 @@ final class Roster {
         double stalled;
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
+        List<Long> historySources = List.of();
         long relay;
 
         Member(Server server, long nanos) {
@@ -230,6 +231,12 @@ final class Roster {
         return now - member.fullNanos > waitMillis * Timing.MILLI ? Room.LONG_FULL : Room.FULL;
     }
 
+    /** Whether a server that is up has yet to copy history from this one. */
+    boolean isHistorySource(Server server) {
+        long now = host.loop().nanos();
+        return inOrder.stream().anyMatch(member -> member.historySources.contains(server.getId()) && isUp(member, now));
+    }
+
     /** Of every server that holds a name, running or not. */
     List<Heard> lastHeard() {
         return inOrder.stream()
@@ -351,6 +358,7 @@ final class Roster {
         member.hardware = report.getHardware();
         member.busy = report.getBusy();
         member.setup = report.getSetup();
+        member.historySources = report.getHistorySourcesList();
         member.catchingUp = report.getCatchingUp();
         member.tight = report.getTight();
         member.fullNanos = member.full ? member.fullNanos : now;

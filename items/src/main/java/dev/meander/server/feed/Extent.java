@@ -173,6 +173,11 @@ final class Extent {
         }
         SpanSet rest = new SpanSet(List.of(span));
         Set<Long> earlier = new LinkedHashSet<>();
+        long hasFrom = tenures.stream()
+                .mapToLong(Tenure::getFrom)
+                .filter(from -> from > request.getAfter())
+                .min()
+                .orElse(0);
         for (Tenure tenure : tenures) {
             if (tenure.getFrom() > request.getAfter()) {
                 earlier.addAll(tenure.getEarlierList());
@@ -184,7 +189,10 @@ final class Extent {
         }
         // A replica that is behind may yet apply what is asked for.
         rest.spans()
-                .forEach(part -> miss(part).setLacking(!behind.overlaps(part)).addAllHolders(earlier));
+                .forEach(part -> miss(part)
+                        .setLacking(!behind.overlaps(part))
+                        .setHasFrom(hasFrom)
+                        .addAllHolders(earlier));
     }
 
     private void missElsewhere(Span span) {

@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.history.Lineage;
@@ -15,6 +16,7 @@ import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -41,6 +43,7 @@ public final class HistoryService {
     private final Services services;
     private final Replicas replicas;
     private final Waiters waiters;
+    private final Backfill backfill;
     private final Timelines timelines;
     private final ArrayDeque<Read> queued = new ArrayDeque<>();
     private long nextTurnNanos;
@@ -53,12 +56,13 @@ public final class HistoryService {
         this.timelines = new Timelines(services, control);
         this.services = services;
         this.replicas = replicas;
+        this.backfill = new Backfill(services, replicas);
         this.waiters = new Waiters(services.loop(), replicas);
     }
 
     public void handle(HistoryRequest request, Caller reply) {
         if (services.version().current() < Protocol.SINCE_0_5) {
-            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the change feed needs `meander upgrade` first"));
+            reply.accept(Wire.failed(Failure.Code.READ_FAILED, "the change feed needs `meander upgrade` first"));
         } else if (!isWellFormed(request)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "the request for the history is malformed"));
         } else if (request.getWaitMs() != 0) {
@@ -74,6 +78,13 @@ public final class HistoryService {
 
     public void tick(long nowNanos) {
         waiters.tick(nowNanos);
+        backfill.tick(nowNanos);
+        services.counters().history = replicas.history.use(waiters.size());
+    }
+
+    /** The nodes from which this server has yet to copy history. */
+    public Set<Long> sources() {
+        return backfill.sources();
     }
 
     /** Spans must be in order and apart, so that a request meets each replica about once. */
@@ -142,6 +153,11 @@ public final class HistoryService {
             scans++;
             Runnable done = () -> {
                 scanned();
+                services.counters().count(Counters.Event.HISTORY_READS);
+                services.counters()
+                        .add(
+                                Counters.Event.HISTORY_BYTES_SENT,
+                                extent.reply.getRecords().size());
                 end(services.clusterTime().tell(Message.newBuilder()).setHistoryReply(extent.reply));
             };
             // The coverage now leaves out the block that was lost.

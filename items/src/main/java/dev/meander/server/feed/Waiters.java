@@ -55,6 +55,10 @@ final class Waiters {
         this.replicas = replicas;
     }
 
+    int size() {
+        return byId.size();
+    }
+
     void add(HistoryRequest request, Consumer<Message.Builder> reply) {
         Waiter earlier = byId.get(request.getWaiter());
         if (earlier != null) {

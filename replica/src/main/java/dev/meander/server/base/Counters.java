@@ -54,6 +54,11 @@ public final class Counters {
         ITEMS_INSERTED_IN_BULK,
         STALE_DISKS_SEEN,
         GIVEN_UP_REFUSED,
+        HISTORY_READS,
+        HISTORY_BYTES_SENT,
+        HISTORY_BYTES_COPIED,
+        HISTORY_BLOCKS_DELETED_EARLY,
+        HISTORY_BLOCKS_DAMAGED,
         LOG_BATCHES,
         PEER_BATCHES,
         CHECKPOINTS
@@ -63,6 +68,8 @@ public final class Counters {
 
     /** As of the last tick. */
     public volatile MemoryUse memory = MemoryUse.UNKNOWN;
+
+    public volatile HistoryUse history = HistoryUse.UNKNOWN;
 
     /** Query threads count too. */
     private final LongAdder[] counts =

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * For which keys and times this server's history is whole. A <em>tenure</em> begins with the snapshot that brings some
  * keys, and ends when their replica is removed or jumps to another snapshot. Splits and merges change nothing here.
+ * History that has been copied from another server counts as a tenure that has ended.
  */
 public final class Coverage {
     /** By key, for all ground: the tenure of the replica that is here, if there is one. Its own span may be wider. */
@@ -25,6 +26,7 @@ public final class Coverage {
     private final List<Tenure> ended = new ArrayList<>();
     private long trimmed;
     private long outdated;
+    private long tenuresBegun;
     final long savedOffset;
 
     /** The latest time of any tenure, as it was at that moment. */
@@ -37,6 +39,16 @@ public final class Coverage {
         outdated = saved.getOutdated();
         savedOffset = saved.getOffset();
         keep(saved.getTenuresList());
+    }
+
+    /** No history up to this time is kept. */
+    public long trimmed() {
+        return trimmed;
+    }
+
+    /** Since the start. */
+    public long tenuresBegun() {
+        return tenuresBegun;
     }
 
     /** Whether the records just after this time are past the retention. */
@@ -69,6 +81,7 @@ public final class Coverage {
     /** Returns whether anything has changed, as do those below. */
     boolean begin(RangeDescriptor range, long time) {
         if (time > trimmed) {
+            tenuresBegun++;
             Tenure.Builder tenure = Tenure.newBuilder().setFrom(time);
             Wire.replicas(range.getMembers()).forEach(member -> tenure.addEarlier(Ids.nodeOf(member)));
             current.put(rangeOf(Wire.span(range)), tenure.build());
@@ -82,6 +95,19 @@ public final class Coverage {
                         .filter(tenure -> tenure.getFrom() <= time)
                         .map(tenure -> tenure.toBuilder().setTo(time).build())
                         .toList());
+    }
+
+    void add(Span span, long after, long through) {
+        Tenure before = ended.stream()
+                .filter(tenure ->
+                        tenure.getTo() == after && Wire.span(tenure.getSpan()).equals(span))
+                .findAny()
+                .orElseGet(() -> Tenure.newBuilder()
+                        .setSpan(Wire.of(span))
+                        .setFrom(after)
+                        .build());
+        ended.remove(before);
+        ended.add(before.toBuilder().setTo(through).build());
     }
 
     boolean trim(long time) {

@@ -1,7 +1,10 @@
 package dev.meander.server.range.history;
 
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.Protos;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -23,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The records of all of a server's replicas, in the order in which it applied them. The checkpoint that holds an entry
+ * The records of all of a server's replicas, in the order in which it applied or copied them. The checkpoint that holds an entry
  * holds its records too, so a restart neither loses nor repeats one. The last few blocks stay in memory.
  *
  * <p>For the loop, but for {@link #append}, which the threads that apply entries call while the loop waits for them.
@@ -113,6 +116,11 @@ public final class HistoryLog implements RangeHistory.Log {
         return end() - blocks.getFirst().offset;
     }
 
+    public HistoryUse use(int waitingFeeds) {
+        long saved = blocks.getFirst().savedMillis;
+        return new HistoryUse(bytes(), maxBytes, saved == 0 ? 0 : millis() - saved, waitingFeeds);
+    }
+
     /** The offset of the next record. */
     public long end() {
         return blocks.getLast().offset + blocks.getLast().length();
@@ -151,6 +159,7 @@ public final class HistoryLog implements RangeHistory.Log {
                 return;
             }
             if (coverage.trim(block.maxTime())) {
+                services.counters().count(Counters.Event.HISTORY_BLOCKS_DAMAGED);
                 LOG.warn("a block of the history is damaged or missing; feeds that need it ask other servers");
             }
             lost.run();
@@ -170,6 +179,33 @@ public final class HistoryLog implements RangeHistory.Log {
             save(changes);
             saveCoverage(changes);
         }
+    }
+
+    /** How much to copy from another server at a time. */
+    public int copyBytes() {
+        return CACHED_BLOCKS / 4 * blockBytes;
+    }
+
+    /** Whether far more is in memory than should be. */
+    public boolean awaitsCheckpoint() {
+        return end() - cached.getFirst().offset > 4L * CACHED_BLOCKS * blockBytes;
+    }
+
+    /**
+     * Takes all the records of these keys between two times, of which it has none. They get blocks of their own, since one
+     * with old and new times would be read for every time between.
+     */
+    public void copied(List<HistoryRecord> records, SpanSet keys, long after, long through, Changes changes) {
+        if (!records.isEmpty()) {
+            if (blocks.getLast().length() > 0) {
+                openBlock();
+            }
+            records.stream().sorted(HistoryRecord.ORDER).forEach(this::append);
+            openBlock();
+        }
+        keys.spans().forEach(span -> coverage.add(span, after, through));
+        save(changes);
+        saveCoverage(changes);
     }
 
     @Override
@@ -227,6 +263,8 @@ public final class HistoryLog implements RangeHistory.Log {
         var _ = coverage.trim(oldest.maxTime());
         if (millis() - oldest.savedMillis > retentionMillis) {
             coverage.outdate(oldest.maxTime());
+        } else {
+            services.counters().count(Counters.Event.HISTORY_BLOCKS_DELETED_EARLY);
         }
         changes.deleteRecord(recordOf(oldest));
     }

@@ -25,7 +25,7 @@
  * passes. So do the steps of a recovery.
  *
  * <p><b>Where it is.</b> A server appends the records of all its replicas to one file, with its checkpoints
- * ({@code HistoryLog}). Splits, merges and moves of replicas copy none of it. Instead a server knows for which keys and
- * times its file is whole, and who had the keys before it did ({@code Coverage}).
+ * ({@code HistoryLog}). Splits, merges and snapshots copy none of it. Instead a server knows for which keys and
+ * times its file is whole, and who had the keys before it did ({@code Coverage}). It fetches the rest afterwards.
  */
 package dev.meander.server.range.history;

@@ -1,0 +1,206 @@
+package dev.meander.server.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
+
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Counters;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.history.HistoryLog;
+import dev.meander.server.reconfig.RangeMerge;
+import dev.meander.wire.HistoryCoverage.Tenure;
+import dev.meander.wire.HistoryReply;
+import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Copies the history that this server's replicas had before they came here, by reading it as a feed does. So each record
+ * stays on as many servers as its range has. It runs after the move or repair, and holds up neither.
+ *
+ * <p>A <em>pass</em> takes all gaps together, earliest first, since a source reads its whole file for any keys. Nothing of
+ * it is saved but the coverage, which shows what is left.
+ */
+final class Backfill {
+    /** It rests so many times as long as each page took, which bounds its share of both servers. */
+    private static final int REST_FACTOR = 9;
+
+    private static final long MAX_REST_NANOS = 1_000_000_000L;
+
+    /** After a pass in which some server could not answer. */
+    private static final long RETRY_NANOS = 10_000_000_000L;
+
+    private final Services services;
+    private final Replicas replicas;
+    private final HistoryLog log;
+
+    private List<Gap> gaps = new ArrayList<>();
+
+    /** The nodes that have failed a call in this pass. */
+    private final Set<Long> silent = new HashSet<>();
+
+    private long tenuresSeen = -1;
+    private long retryNanos = Long.MAX_VALUE;
+    private boolean running;
+
+    Backfill(Services services, Replicas replicas) {
+        this.services = services;
+        this.replicas = replicas;
+        this.log = replicas.history;
+    }
+
+    void tick(long nowNanos) {
+        if (!running && (hasNewTenure() || nowNanos >= retryNanos) && replicas.rollback.confirmed()) {
+            tenuresSeen = log.coverage().tenuresBegun();
+            retryNanos = Long.MAX_VALUE;
+            silent.clear();
+            gaps = findGaps();
+            next();
+        }
+    }
+
+    /** The nodes that it has yet to ask for some history. */
+    Set<Long> sources() {
+        return Stream.concat(gaps.stream(), hasNewTenure() ? findGaps().stream() : Stream.empty())
+                .flatMap(gap -> gap.holders().stream())
+                .collect(toCollection(TreeSet::new));
+    }
+
+    private boolean hasNewTenure() {
+        return tenuresSeen != log.coverage().tenuresBegun();
+    }
+
+    private List<Gap> findGaps() {
+        List<Gap> found = new ArrayList<>();
+        for (Replica replica : replicas.overlapping(Span.GROUND)) {
+            for (Tenure tenure : log.coverage().current(replica.span())) {
+                Set<Long> holders = RangeMerge.nodes(replica.descriptor());
+                holders.addAll(tenure.getEarlierList());
+                Gap.before(tenure, holders).leftBy(log.coverage()).forEach(found::add);
+            }
+        }
+        return found;
+    }
+
+    private void next() {
+        if (!gaps.isEmpty() && !replicas.persistence().hasRoom()) {
+            gaps.clear();
+            retryLater();
+        }
+        gaps = gaps.stream().flatMap(this::askable).collect(toCollection(ArrayList::new));
+        running = !gaps.isEmpty();
+        if (running) {
+            Gap first = gaps.stream().min(Comparator.comparingLong(Gap::after)).orElseThrow();
+            long source = sourceOf(first);
+            ask(
+                    source,
+                    gaps.stream()
+                            .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
+                            .sorted(Comparator.comparing(gap -> gap.span().start()))
+                            .toList());
+        }
+    }
+
+    /** What is left of it that some server may have. */
+    private Stream<Gap> askable(Gap whole) {
+        return whole.leftBy(log.coverage())
+                .flatMap(gap -> sourceOf(gap) != 0 ? Stream.of(gap) : askable(gap.from(gap.offeredFrom())));
+    }
+
+    private long sourceOf(Gap gap) {
+        return gap.unasked()
+                .filter(node -> node != services.node() && !silent.contains(node) && services.addressOf(node) != null)
+                .min(Comparator.comparingLong(node -> node * (services.node() | 1)))
+                .orElse(0L);
+    }
+
+    private void ask(long source, List<Gap> asked) {
+        HistoryRequest.Builder request = HistoryRequest.newBuilder()
+                .setPast(true)
+                .setDepartures(true)
+                .setHomes(Wire.of(Span.HOMES))
+                .setAfter(asked.getFirst().after())
+                .setUntil(asked.stream()
+                        .mapToLong(gap -> gap.firstEnd(log.coverage()))
+                        .min()
+                        .orElseThrow())
+                .setLimit(Integer.MAX_VALUE)
+                .setPageBytes(log.copyBytes());
+        asked.forEach(gap -> request.addSpans(Wire.of(gap.span())));
+        long sentNanos = services.loop().nanos();
+        services.calls()
+                .call(
+                        requireNonNull(services.addressOf(source)),
+                        Message.newBuilder().setHistory(request),
+                        services.map().failover().callNanos(),
+                        reply -> {
+                            long rest = Math.min(
+                                    MAX_REST_NANOS,
+                                    REST_FACTOR * (services.loop().nanos() - sentNanos));
+                            if (!reply.hasHistoryReply()) {
+                                silent.add(source);
+                                retryLater();
+                                services.loop().execute(this::next);
+                            } else if (!take(source, asked, reply.getHistoryReply())) {
+                                // A full history moves on, and its start must be asked for before it has.
+                                next();
+                            } else if (log.awaitsCheckpoint()
+                                    || gaps.stream()
+                                            .flatMap(this::askable)
+                                            .findAny()
+                                            .isEmpty()) {
+                                replicas.persistence()
+                                        .checkpointSoon(() -> services.loop().schedule(rest, this::next));
+                            } else {
+                                services.loop().schedule(rest, this::next);
+                            }
+                        });
+    }
+
+    /** Returns whether the source had any of it. */
+    private boolean take(long source, List<Gap> asked, HistoryReply reply) {
+        gaps.removeAll(new HashSet<>(asked));
+        List<SpanSet> given =
+                asked.stream().map(gap -> new SpanSet(List.of(gap.span()))).toList();
+        for (HistoryReply.Miss miss : reply.getMissesList()) {
+            given.get(miss.getIndex()).remove(Wire.span(miss.getSpan()));
+            gaps.add(asked.get(miss.getIndex()).missedBy(source, miss));
+            if (!miss.getLacking()) {
+                retryLater();
+            }
+        }
+        SpanSet keys = new SpanSet();
+        for (int i = 0; i < asked.size(); i++) {
+            for (Span span : given.get(i).spans()) {
+                keys.add(span);
+                gaps.add(asked.get(i).within(span).from(reply.getThrough()));
+            }
+        }
+        if (!keys.isEmpty()) {
+            byte[] records = reply.getRecords().toByteArray();
+            services.counters().add(Counters.Event.HISTORY_BYTES_COPIED, records.length);
+            log.copied(
+                    HistoryRecord.listOf(records),
+                    keys,
+                    asked.getFirst().after(),
+                    reply.getThrough(),
+                    replicas.persistence().changes());
+        }
+        return !keys.isEmpty();
+    }
+
+    private void retryLater() {
+        retryNanos = services.loop().nanos() + RETRY_NANOS;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.meander.server.feed;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Wire;
+import dev.meander.server.range.history.Coverage;
+import dev.meander.wire.HistoryCoverage.Tenure;
+import dev.meander.wire.HistoryReply;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The history of some keys between two times, which this server may lack.
+ *
+ * @param holders the nodes that may have it
+ * @param asked those that lack its start
+ * @param offeredFrom the earliest later time from which one of those has it, or its end
+ */
+record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked, long offeredFrom) {
+    static Gap before(Tenure tenure, Set<Long> holders) {
+        // A request for the time after 0 is of another kind.
+        return new Gap(Wire.span(tenure.getSpan()), 1, tenure.getFrom(), holders, Set.of(), tenure.getFrom());
+    }
+
+    Gap within(Span keys) {
+        return new Gap(keys, after, until, holders, asked, offeredFrom);
+    }
+
+    Gap from(long time) {
+        return new Gap(span, time, until, holders, Set.of(), until);
+    }
+
+    Gap missedBy(long node, HistoryReply.Miss miss) {
+        return new Gap(
+                Wire.span(miss.getSpan()),
+                after,
+                until,
+                Sets.union(holders, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
+                Sets.union(asked, Set.of(node)).immutableCopy(),
+                miss.getHasFrom() == 0 ? offeredFrom : Math.min(offeredFrom, miss.getHasFrom()));
+    }
+
+    Stream<Long> unasked() {
+        return Sets.difference(holders, asked).stream();
+    }
+
+    /** Its parts, each from the first time that the server neither has nor has deleted. */
+    Stream<Gap> leftBy(Coverage coverage) {
+        if (after >= until) {
+            return Stream.empty();
+        }
+        if (after < coverage.trimmed()) {
+            return from(coverage.trimmed()).leftBy(coverage);
+        }
+        for (Tenure had : coverage.ended(span)) {
+            if (had.getFrom() <= after && after < had.getTo()) {
+                Span keys = Wire.span(had.getSpan());
+                SpanSet others = new SpanSet(Set.of(span));
+                others.remove(keys);
+                return Stream.concat(
+                                Stream.of(within(keys).from(had.getTo())),
+                                others.spans().stream().map(this::within))
+                        .flatMap(part -> part.leftBy(coverage));
+            }
+        }
+        return Stream.of(this);
+    }
+
+    /** Of such a part: up to which time the server has none of it. A record must not be in its history twice. */
+    long firstEnd(Coverage coverage) {
+        return coverage.ended(span).stream()
+                .mapToLong(Tenure::getFrom)
+                .filter(from -> from > after)
+                .reduce(until, Math::min);
+    }
+}
