@@ -49,7 +49,7 @@ public final class Search {
         return polygons(List.of(rings));
     }
 
-    /** Everything in any of these, each as in {@link #polygon}. They may have 2,000 vertices in all. */
+    /** Everything in any of these, each as in {@link #polygon}. They may have 32,000 vertices in all. */
     public static Search polygons(List<List<List<Position>>> parts) {
         int vertices = Polygon.vertices(parts);
         if (vertices > Polygon.MAX_VERTICES) {

@@ -2,6 +2,7 @@ package dev.meander.geo;
 
 import com.google.common.geometry.S2Point;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * node has a ball that holds all of its edges. Distances are chords of the unit sphere. Immutable.
  */
 final class EdgeTree {
-    /** More crossings than a polygon has edges. */
+    /** More crossings than a polygon has edges, and so few that one such count for each edge fits an int. */
     static final int UNSURE = 1 << 16;
 
     /** 0.06 mm. Rounding cannot put a point on the wrong side of a plane that is farther. */
@@ -45,6 +46,12 @@ final class EdgeTree {
         start = centre;
         end = centre;
         normal = centre;
+    }
+
+    static List<EdgeTree> edgesOf(List<S2Point> ring) {
+        return IntStream.range(0, ring.size())
+                .mapToObj(i -> new EdgeTree(ring.get(i), ring.get((i + 1) % ring.size())))
+                .toList();
     }
 
     static EdgeTree of(List<EdgeTree> edges) {

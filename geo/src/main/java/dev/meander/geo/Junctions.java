@@ -10,11 +10,19 @@ final class Junctions {
     /** 60 nm. */
     private static final double ON_EDGE = 1e-14;
 
+    /** Far more than that, and than any rounding. */
+    private static final double NEAR_EDGE = 1e-10;
+
     private Junctions() {}
 
     /** The ring, with each of the other points that lies on an edge as a vertex of the first such edge. */
     static List<S2Point> insert(List<S2Point> ring, List<S2Point> others) {
+        if (others.isEmpty() || ring.size() < 2) {
+            return ring;
+        }
+        EdgeTree edges = EdgeTree.of(EdgeTree.edgesOf(ring));
         List<S2Point> left = new ArrayList<>(others);
+        left.removeIf(point -> !edges.isNear(point, NEAR_EDGE));
         List<S2Point> joined = new ArrayList<>();
         for (int i = 0; i < ring.size(); i++) {
             S2Point from = ring.get(i);

@@ -8,7 +8,6 @@ import com.google.common.geometry.S2ContainsPointQuery;
 import com.google.common.geometry.S2Iterator;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2LatLngRect;
-import com.google.common.geometry.S2Loop;
 import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
 import com.google.common.geometry.S2Region;
@@ -28,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * nothing special. Immutable.
  */
 public final class Polygon implements Area {
-    /** Checking and indexing the worst polygons grows faster than this, and takes 0.4 s at the limit. */
-    public static final int MAX_VERTICES = 2000;
+    public static final int MAX_VERTICES = 32_000;
+
+    /** See {@link #crowding}. The check for crossings looks at each pair of such edges. */
+    private static final int MAX_CROWDING = 2000;
 
     /** A micrometre. Few positions lie exactly on an edge once they are rounded, so those this near count as on it. */
     private static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;
@@ -75,6 +76,13 @@ public final class Polygon implements Area {
             throw new IllegalArgumentException(
                     "a polygon has at least 3 and at most " + MAX_VERTICES + " vertices, not " + vertices);
         }
+        if (parts.stream().mapToInt(rings -> rings.size() - 1).sum() > Rings.MAX_HOLES) {
+            throw new IllegalArgumentException("a polygon has at most " + Rings.MAX_HOLES + " holes");
+        }
+        if (vertices > MAX_CROWDING && crowding(Rings.edges(parts)) > MAX_CROWDING) {
+            throw new IllegalArgumentException(
+                    "a polygon has at most " + MAX_CROWDING + " long edges that run close together");
+        }
         List<EdgeTree> leaves = new ArrayList<>();
         S2LatLngRect all = S2LatLngRect.empty();
         S2Point sum = S2Point.ORIGIN;
@@ -83,11 +91,7 @@ public final class Polygon implements Area {
             index.add(part.shape());
             all = all.union(part.getRectBound());
             sum = S2Point.add(sum, part.getCentroid());
-            for (S2Loop loop : part.getLoops()) {
-                for (int k = 0; k < loop.numVertices(); k++) {
-                    leaves.add(new EdgeTree(loop.vertex(k), loop.vertex(k + 1)));
-                }
-            }
+            part.getLoops().forEach(loop -> leaves.addAll(EdgeTree.edgesOf(loop.vertices())));
         }
         edges = EdgeTree.of(leaves);
         bound = all;
@@ -134,6 +138,13 @@ public final class Polygon implements Area {
     /** The most edges that the test of one position looks at: about ten, unless many long edges run close together. */
     public int crowding() {
         return crowding;
+    }
+
+    /** Holds all of it. */
+    Circle boundingCircle() {
+        S2Cap cap = new Region().getCapBound();
+        S2LatLng middle = new S2LatLng(cap.axis());
+        return new Circle(middle.latDegrees(), middle.lngDegrees(), cap.angle().radians() * Geo.EARTH_RADIUS_METERS);
     }
 
     /** The centroid, which need not be inside. */

@@ -1,10 +1,13 @@
 package dev.meander.geo;
 
+import com.google.common.collect.Iterables;
 import com.google.common.geometry.S2;
 import com.google.common.geometry.S2Error;
 import com.google.common.geometry.S2Loop;
 import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
+import com.google.common.geometry.S2Polyline;
+import com.google.common.geometry.S2ShapeIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rings of one polygon into S2's form, or says what is wrong with them. */
 final class Rings {
+    /** The check looks at each pair of them. */
+    static final int MAX_HOLES = 700;
+
     /** As a chord, 6 cm short of the antipode. Which way such an edge goes would be left to rounding. */
     private static final double ANTIPODAL = 1e-8;
 
@@ -21,6 +27,19 @@ final class Rings {
     private static final double SAME = 1e-15;
 
     private Rings() {}
+
+    /** An index of all their edges, unchecked. */
+    static S2ShapeIndex edges(List<List<List<Position>>> parts) {
+        S2ShapeIndex index = new S2ShapeIndex();
+        for (List<Position> ring : Iterables.concat(parts)) {
+            List<S2Point> points = new ArrayList<>(distinct(onSphere(ring)));
+            if (points.size() > 1) {
+                points.add(points.get(0));
+                index.add(new S2Polyline(points));
+            }
+        }
+        return index;
+    }
 
     /** The first ring is the shell, and the others are holes. {@code where} names the polygon in messages. */
     static S2Polygon polygon(List<List<Position>> rings, String where) {
@@ -84,12 +103,16 @@ final class Rings {
                 && ring.stream().anyMatch(vertex -> vertex.lon() == -180);
     }
 
+    private static List<S2Point> onSphere(List<Position> ring) {
+        ring.forEach(vertex -> Geo.checkPosition(vertex.lat(), vertex.lon()));
+        return ring.stream()
+                .map(vertex -> Geo.point(vertex.lat(), vertex.lon()))
+                .toList();
+    }
+
     /** The two sides of a cut get the same vertices. */
     private static List<S2Point> points(List<Position> ring) {
-        ring.forEach(vertex -> Geo.checkPosition(vertex.lat(), vertex.lon()));
-        List<S2Point> points = distinct(ring.stream()
-                .map(vertex -> Geo.point(vertex.lat(), vertex.lon()))
-                .toList());
+        List<S2Point> points = distinct(onSphere(ring));
         if (!isCut(ring)) {
             return points;
         }
@@ -108,6 +131,10 @@ final class Rings {
             if (seam == null) {
                 loops.add(loop(part, name));
                 continue;
+            }
+            if (loops.size() + parts.size() > MAX_HOLES) {
+                throw new IllegalArgumentException(
+                        name + " is cut at the antimeridian more than " + MAX_HOLES + " times");
             }
             inside = S2Point.normalize(S2Point.add(part.get(seam.there), part.get(seam.there + 1)));
             List<S2Point> rest = new ArrayList<>(part.subList(seam.back + 1, part.size()));

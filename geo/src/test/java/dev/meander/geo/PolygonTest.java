@@ -197,7 +197,7 @@ class PolygonTest {
         refused("hole 1 of the polygon is not inside", SQUARE, ring(5, 5, 5, 21, 6, 21));
         refused("cross", SQUARE, ring(1, 1, 1, 5, 5, 5, 5, 1), ring(2, 2, 2, 7, 7, 7, 7, 2));
         refused("inside another", SQUARE, ring(1, 1, 1, 5, 5, 5, 5, 1), ring(2, 2, 2, 3, 3, 3));
-        refused("at most 2000", lift(new double[2], star(new SplittableRandom(1), 0.1, 0.1001, 2001)));
+        refused("at most 32000", lift(new double[2], star(new SplittableRandom(1), 0.1, 0.1001, 32_001)));
         byte[] whole = of(SQUARE).encoded();
         for (int length = 0; length < whole.length; length++) {
             byte[] cut = Arrays.copyOf(whole, length);

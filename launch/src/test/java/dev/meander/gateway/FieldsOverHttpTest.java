@@ -76,8 +76,8 @@ class FieldsOverHttpTest {
         http.send("POST", "/v1/within", polygon("[0,0],[1,0],[1,1],[0,1]")).isInvalid("not closed");
         http.send("POST", "/v1/within", polygon("[0,0],[1,1],[1,0],[0,1],[0,0]"))
                 .isInvalid("intersects itself");
-        http.send("POST", "/v1/within", polygon("[1,2],".repeat(10_001) + "[1,2]"))
-                .isError(413, "too_large", "2000 vertices");
+        http.send("POST", "/v1/within", polygon("[1,2],".repeat(100_001) + "[1,2]"))
+                .isError(413, "too_large", "32000 vertices");
         assertThat(http.send(
                                 "POST",
                                 "/v1/batch",

@@ -18,7 +18,7 @@ public final class Areas {
     /** Checking and indexing a polygon costs more than most searches, and each page of an answer sends it again. */
     private static final Cache<ByteString, Polygon> POLYGONS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(1 << 20)
+            .maximumWeight(2 << 20)
             .<ByteString, Polygon>weigher((encoded, polygon) -> 256 + encoded.size())
             .build();
 
