@@ -47,6 +47,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SearchCommands.Box.class,
             SearchCommands.Within.class,
             ChangesCommand.class,
+            WatchCommands.OfArea.class,
+            WatchCommands.OfFences.class,
             LayerCommands.Layers.class,
             LayerCommands.Drop.class,
             ImportCommand.class,

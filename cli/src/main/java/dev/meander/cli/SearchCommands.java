@@ -19,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,12 +27,7 @@ import picocli.CommandLine.Parameters;
 final class SearchCommands {
     private SearchCommands() {}
 
-    abstract static class Find extends ClientCommand {
-        @Option(
-                names = {"-l", "--layer"},
-                description = "Only this layer; may be repeated. Default: all.")
-        private List<String> layers = new ArrayList<>();
-
+    static final class Conditions {
         @Option(
                 names = {"-w", "--where"},
                 paramLabel = "CONDITION",
@@ -43,6 +39,27 @@ final class SearchCommands {
                 paramLabel = "CQL2",
                 description = "Likewise with AND, OR, NOT, IN, BETWEEN and IS NULL, such as \"size IN ('M','L')\".")
         private List<String> filters = new ArrayList<>();
+
+        Search addTo(Search area) {
+            Search search = area;
+            for (String condition : conditions) {
+                search = search.where(condition);
+            }
+            for (String expression : filters) {
+                search = search.filter(expression);
+            }
+            return search;
+        }
+    }
+
+    abstract static class Find extends ClientCommand {
+        @Option(
+                names = {"-l", "--layer"},
+                description = "Only this layer; may be repeated. Default: all.")
+        private List<String> layers = new ArrayList<>();
+
+        @Mixin
+        private Conditions conditions = new Conditions();
 
         @Option(
                 names = {"-n", "--limit"},
@@ -94,13 +111,7 @@ final class SearchCommands {
         }
 
         private Search search() throws IOException {
-            Search search = layers.isEmpty() ? area() : area().layers(layers);
-            for (String condition : conditions) {
-                search = search.where(condition);
-            }
-            for (String expression : filters) {
-                search = search.filter(expression);
-            }
+            Search search = conditions.addTo(layers.isEmpty() ? area() : area().layers(layers));
             search = limit != null ? search.nearest(limit) : sort ? search.sorted() : search;
             return after == null ? search : search.after(after);
         }

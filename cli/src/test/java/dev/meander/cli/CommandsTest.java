@@ -81,6 +81,37 @@ class CommandsTest {
     }
 
     @Test
+    void watchesAndFencesGoOnFromTheirCursorFiles() throws IOException {
+        Path fences = Files.writeString(dir.resolve("fences"), """
+                {"type": "FeatureCollection", "features": [
+                  {"id": "dock", "geometry": {"type": "Point", "coordinates": [2, 1]}, "properties": {"radius_m": 9}}]}""");
+        Path watched = dir.resolve("watched");
+        Path fenced = dir.resolve("fenced");
+        in("seen", "put", "a", 1, 2, "first").ok();
+        assertThat(in("seen", "watch", "--circle", 1, 2, "1km", "-n", 0, "--cursor-file", watched)
+                        .ok()
+                        .out())
+                .matches("enter\tseen\ta\t\\d+\t1.0\t2.0\tfirst\nready\n");
+        assertThat(in("seen", "fences", fences, "-n", 0, "--cursor-file", fenced, "--json")
+                        .ok()
+                        .json()
+                        .get("event")
+                        .asString())
+                .isEqualTo("ready");
+
+        in("seen", "put", "a", -50, 2).ok();
+        assertThat(in("seen", "watch", "--circle", 1, 2, "1km", "-n", 1, "--cursor-file", watched)
+                        .ok()
+                        .out())
+                .matches("leave\tseen\ta\t\\d+\tput\n");
+        assertThat(in("seen", "fences", fences, "-n", 1, "--cursor-file", fenced, "--json")
+                        .ok()
+                        .out())
+                .contains("\"fence\":\"dock\",\"event\":\"leave\"");
+        in("seen", "watch").exits(Exit.INVALID, "--circle");
+    }
+
+    @Test
     void fieldsKeepTheirDigitsAndTypesThroughExportAndImport() {
         String fields = "\"fields\":{\"n\":-9007199254740993,\"t\":\"12345\"}";
         in("owned", "put", "a", 1, 2, "-f", "n=-9007199254740993", "-f", "t=\"12345\"")

@@ -323,6 +323,16 @@ public final class AsyncClient implements AutoCloseable {
         return checked(() -> call(feed.poll()));
     }
 
+    /**
+     * Goes on until it is closed or fails. After anything but {@code CURSOR_EXPIRED}, {@code TOO_LARGE} or {@code INVALID}, it can be
+     * resumed from its last cursor. The watches of a client share its first thread, and their reading of the ground.
+     */
+    public Pages<WatchPage> watch(Watch watch) {
+        requireNonNull(watch);
+        ClientLoop first = loops.first();
+        return pages(first, (scope, pages) -> first.watches().start(scope, watch.spec, watch.cursor, pages));
+    }
+
     /** Completes once the client has a map of the whole cluster. Calls need not wait for it. */
     public CompletableFuture<Void> ready() {
         CompletableFuture<Void> future = new CompletableFuture<>();
@@ -437,7 +447,10 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> Pages<T> pages(BiConsumer<Scope, PageQueue<T>> start) {
-        ClientLoop own = loops.forRead();
+        return pages(loops.forRead(), start);
+    }
+
+    private static <T> Pages<T> pages(ClientLoop own, BiConsumer<Scope, PageQueue<T>> start) {
         PageQueue<T> pages = new PageQueue<>(own::enter);
         own.open(pages::fail, scope -> {
             pages.fillFrom(scope);

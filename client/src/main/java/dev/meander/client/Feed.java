@@ -40,7 +40,7 @@ public final class Feed {
 
     private static final Pattern SLICE = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
 
-    private final FeedSpec spec;
+    final FeedSpec spec;
     private final @Nullable String cursor;
     private final boolean snapshot;
     private final int limit;
@@ -75,7 +75,7 @@ public final class Feed {
         return new Feed(new FeedSpec(List.of(), null, Span.HOMES), null, false, DEFAULT_LIMIT, Duration.ZERO);
     }
 
-    /** Only the puts to this circle, and the deletes in it. A move out of it is not among them. */
+    /** Only the puts to this circle, and the deletes in it. A move out of it is not among them, but a {@link Watch} gives it. */
     public Feed inCircle(double lat, double lon, double radiusMeters) {
         return in(Checks.valid(() -> new Circle(lat, lon, radiusMeters)));
     }

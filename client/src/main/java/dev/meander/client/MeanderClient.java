@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,15 @@ public final class MeanderClient implements AutoCloseable {
 
     public ChangePage changes(Feed feed) {
         return await(() -> async.changes(feed));
+    }
+
+    /** Hands over each page on the calling thread, until {@code onPage} returns false. A quiet watch has a page every few seconds. */
+    public void watch(Watch watch, Predicate<WatchPage> onPage) {
+        try (Pages<WatchPage> pages = async.watch(watch)) {
+            for (boolean more = true; more; ) {
+                more = onPage.test(await(pages::next).orElseThrow());
+            }
+        }
     }
 
     public <T> T readMap(Function<ClusterMap, T> reader) {

@@ -56,6 +56,11 @@ public final class Gateway implements AutoCloseable {
     /** Netty accepts one connection a turn, so on a busy loop a caller would wait for seconds behind a flood. */
     private final NettyRuntime acceptor;
 
+    /** All watches share one client, so that it reads each piece of ground once. */
+    private final NettyRuntime watchLoop;
+
+    private final AsyncClient watcher;
+
     private final Pauses pauses;
     private final AcceptQueue acceptQueue;
     private final List<Lane> lanes = new ArrayList<>();
@@ -66,6 +71,10 @@ public final class Gateway implements AutoCloseable {
         this.config = config;
         this.limits = new Limits(config.bufferBytes(), config.security().requiresToken());
         this.acceptor = startLoop("gateway-accept");
+        this.watchLoop = startLoop("gateway-watches");
+        this.watcher = CompletableFuture.supplyAsync(
+                        () -> AsyncClient.on(watchLoop, watchLoop, config.client(), watchLoop::inLoop), watchLoop)
+                .join();
         this.pauses = new Pauses();
         this.acceptQueue = new AcceptQueue(acceptor.eventLoop(), pauses);
         var _ = acceptor.eventLoop()
@@ -111,12 +120,14 @@ public final class Gateway implements AutoCloseable {
         CompletableFuture.allOf(lanes.stream().map(lane -> finish(lane.worker)).toArray(CompletableFuture[]::new))
                 .completeOnTimeout(null, 5, TimeUnit.SECONDS)
                 .join();
+        watcher.close();
         for (Lane lane : lanes) {
             CompletableFuture.runAsync(lane.worker.client()::close, lane.runtime)
                     .thenRunAsync(() -> List.copyOf(lane.worker.connections()).forEach(Connection::reset), lane.runtime)
                     .join();
             lane.runtime.close();
         }
+        watchLoop.close();
     }
 
     private static CompletableFuture<Void> finish(Worker worker) {
@@ -142,14 +153,10 @@ public final class Gateway implements AutoCloseable {
         Metrics metrics = new Metrics(limits, config.slowCalls());
         for (int i = 0; i < config.threads(); i++) {
             NettyRuntime runtime = startLoop("gateway-" + i);
-            AsyncClient client = CompletableFuture.supplyAsync(
-                            () -> lanes.isEmpty()
-                                    ? AsyncClient.on(runtime, runtime, config.client())
-                                    : lanes.getFirst().worker.client().sibling(runtime, runtime),
-                            runtime)
+            AsyncClient client = CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
                     .join();
             client.abandonChangesAt(pauses);
-            Worker worker = new Worker(runtime, client, config.security(), limits, metrics, pauses);
+            Worker worker = new Worker(runtime, client, watcher, config.security(), limits, metrics, pauses);
             long tickNanos = Pace.TICK.toNanos();
             var _ = runtime.eventLoop()
                     .scheduleWithFixedDelay(worker::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);

@@ -4,8 +4,12 @@ import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2Point;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Between keys and S2 cells. */
 public final class Cells {
@@ -28,6 +32,31 @@ public final class Cells {
             at += cell.lowestOnBit();
         }
         return cells;
+    }
+
+    /** The ids of the cells that hold these spans, at the finest level where that takes at most so many, which is six or more. */
+    public static long[] around(List<Span> spans, int most, int finestLevel) {
+        long bit = S2CellId.lowestOnBitForLevel(finestLevel);
+        Set<Long> cells = new TreeSet<>();
+        for (Span span : spans) {
+            LeafRun run = LeafRun.of(span);
+            for (long at = run.from(); at < run.to(); at = (at & -bit) + bit) {
+                cells.add(parent(leaf(at).id(), bit));
+                while (cells.size() > most) {
+                    long coarser = bit << 2;
+                    cells = cells.stream()
+                            .map(cell -> parent(cell, coarser))
+                            .collect(Collectors.toCollection(TreeSet::new));
+                    bit = coarser;
+                }
+            }
+        }
+        return Longs.toArray(cells);
+    }
+
+    /** Of a cell's id: that of the cell around it whose own id has this lowest set bit. */
+    public static long parent(long id, long lowestBit) {
+        return (id & -lowestBit) | lowestBit;
     }
 
     /** All keys in the cell. */

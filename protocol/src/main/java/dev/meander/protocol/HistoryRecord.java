@@ -35,7 +35,10 @@ public final class HistoryRecord {
         /** The layer's items in a span are gone, up to the version. */
         DROP,
         /** The history of a span and of some layers does not lead from before this time to after it. */
-        BREAK
+        BREAK,
+
+        /** A drop has taken this row. It comes before the {@link #DROP}, and only watches read it. */
+        ERASE
     }
 
     /** The order of the feed. Two changes of one item never have the same time. */
@@ -83,6 +86,10 @@ public final class HistoryRecord {
                 Double.doubleToRawLongBits(step.getLon()),
                 name.bytes(),
                 withoutValue(row));
+    }
+
+    public static HistoryRecord erasure(long time, long cell, ItemName name, byte[] row, long cut) {
+        return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, 0, name.bytes(), withoutValue(row));
     }
 
     public static HistoryRecord drop(long time, Span span, String layer, long cut) {

@@ -7,6 +7,7 @@ import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Intake;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.feed.Watches;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.write.PendingWrite;
@@ -90,6 +91,10 @@ public final class ClientLoop {
 
     public Cluster cluster() {
         return session.cluster;
+    }
+
+    public Watches watches() {
+        return session.watches;
     }
 
     void start() {

@@ -7,6 +7,7 @@ import dev.meander.client.Outcome;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.feed.Watches;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.write.PendingWrite;
@@ -58,6 +59,7 @@ final class Session {
     final Fuse fuse;
     final Cluster cluster;
     final Scope.Group reads;
+    final Watches watches = new Watches();
 
     private final ClientOptions options;
     private final Usage usage;

@@ -27,8 +27,16 @@ public final class Bytes {
         }
     }
 
-    private byte[] array = new byte[1024];
+    private byte[] array;
     private int size;
+
+    public Bytes() {
+        this(1024);
+    }
+
+    public Bytes(int capacity) {
+        array = new byte[capacity];
+    }
 
     public int size() {
         return size;

@@ -91,7 +91,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Whether a long silence is no reason to close. */
     protected abstract boolean mayIdle();
 
-    /** Called when the connection has become writable or has closed. */
+    /** Called when the connection has become writable, is finishing, or has closed. */
     protected abstract void wake();
 
     /** Called after the decoder has taken these bytes, with whether they completed any message. */
@@ -200,7 +200,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Answers what has been read, then closes. */
     public final void finish() {
         inputEnded = true;
+        if (channel.isWritable()) {
+            wake();
+        }
         advance();
+    }
+
+    /** A reply without an end must then stop. */
+    public final boolean isFinishing() {
+        return inputEnded;
     }
 
     /** Offers the waiting messages. To be called whenever one might now be taken. */

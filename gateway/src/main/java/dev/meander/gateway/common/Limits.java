@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * then refused: first to large requests, and half as much later to small ones. Safe for any thread.
  */
 public final class Limits {
-    private static final int MAX_CONNECTIONS = 10_000;
+    /** Leaves room for other callers beside the most watches that there can be. */
+    private static final int MAX_CONNECTIONS = 20_000;
 
     /** Connections past the limit that are heard at once, only to be told so. */
     private static final int MAX_SURPLUS = 256;

@@ -22,6 +22,7 @@ import java.util.function.IntSupplier;
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
+ * @param watcher the one client, on a thread of its own, that runs the watches of all workers
  * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
@@ -29,6 +30,7 @@ import java.util.function.IntSupplier;
 public record Worker(
         Executor loop,
         AsyncClient client,
+        AsyncClient watcher,
         Security security,
         Limits limits,
         Metrics metrics,
@@ -37,12 +39,25 @@ public record Worker(
         Set<Connection> connections,
         AtomicInteger commandWeight,
         ReadWindow reads,
-        BackgroundQueue polygons) {
+        BackgroundQueue polygons,
+        BackgroundQueue fences) {
     public Worker(
             Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics, IntSupplier pauses) {
+        this(loop, client, client, security, limits, metrics, pauses);
+    }
+
+    public Worker(
+            Loop loop,
+            AsyncClient client,
+            AsyncClient watcher,
+            Security security,
+            Limits limits,
+            Metrics metrics,
+            IntSupplier pauses) {
         this(
                 loop,
                 client,
+                watcher,
                 security,
                 limits,
                 metrics,
@@ -51,6 +66,7 @@ public record Worker(
                 new HashSet<>(),
                 new AtomicInteger(),
                 new ReadWindow(),
+                new BackgroundQueue(loop),
                 new BackgroundQueue(loop));
     }
 

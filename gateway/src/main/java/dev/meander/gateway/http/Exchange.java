@@ -11,6 +11,7 @@ import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
 import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.Link.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. */
@@ -42,6 +45,9 @@ final class Exchange {
 
     /** Room for the largest value with every byte escaped. */
     private static final int MAX_BODY_BYTES = 16 << 20;
+
+    /** Room for two million circles. */
+    private static final int MAX_FENCES_BYTES = 256 << 20;
 
     private static final int SHORT_TARGET_CHARS = 256;
     /** How many times its size a target of tiny parameters takes once it is split. */
@@ -230,7 +236,10 @@ final class Exchange {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
             describe(head, type);
             HttpUtil.setTransferEncodingChunked(head, chunked);
-            if (Gzip.isAccepted(headers())) {
+            if (type.equals(EventStream.TYPE)) {
+                // Packing would hold events back, and so would nginx without this.
+                head.headers().set("x-accel-buffering", "no");
+            } else if (Gzip.isAccepted(headers())) {
                 gzip = Gzip.start(head.headers());
                 connection.hold(Gzip.STATE_BYTES);
                 heldBytes += Gzip.STATE_BYTES;
@@ -250,6 +259,26 @@ final class Exchange {
             });
             complete(null);
         }
+    }
+
+    /** Ends a stream that is never whole: what has been sent still arrives, but no last chunk. */
+    void breakOff(@Nullable ErrorCode error) {
+        keepAlive = false;
+        complete(error);
+    }
+
+    /** Builds shapes on another thread, since that would hold up every connection of this one. */
+    <T> void compute(BackgroundQueue queue, Supplier<T> build, Consumer<T> then) {
+        Consumer<Supplier<T>> goOn = built -> {
+            try {
+                then.accept(built.get());
+            } catch (RuntimeException | OutOfMemoryError e) {
+                fail(e);
+            }
+        };
+        Runnable refuse = () ->
+                fail(new MeanderException(ErrorCode.OVERLOADED, "the gateway has too many large polygons to check"));
+        queue.submit(connection, build, goOn, refuse);
     }
 
     void fail(Throwable thrown) {
@@ -316,11 +345,12 @@ final class Exchange {
         body.setSize(body.size() + length);
     }
 
-    private static void checkBodySize(long bytes) {
-        if (bytes > MAX_BODY_BYTES) {
+    private void checkBodySize(long bytes) {
+        int most = requireNonNull(route).name().equals("fences") ? MAX_FENCES_BYTES : MAX_BODY_BYTES;
+        if (bytes > most) {
             throw new MeanderException(
                     ErrorCode.TOO_LARGE,
-                    "a request's body is limited to " + (MAX_BODY_BYTES >> 20) + " MiB, and a value to 1 MiB");
+                    "a request's body is limited to " + (most >> 20) + " MiB, and a value to 1 MiB");
         }
     }
 

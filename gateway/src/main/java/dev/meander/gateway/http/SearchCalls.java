@@ -3,8 +3,6 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.primitives.Longs;
-import dev.meander.client.ErrorCode;
-import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
 import dev.meander.gateway.json.GeoJson;
@@ -13,7 +11,6 @@ import dev.meander.gateway.json.Json;
 import dev.meander.protocol.Areas;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Turns parameters into searches. */
 final class SearchCalls {
@@ -28,7 +25,7 @@ final class SearchCalls {
     }
 
     static void within(Exchange exchange) {
-        withPolygon(exchange, area -> answer(exchange, area));
+        withPolygon(exchange, exchange.takeBody(), area -> answer(exchange, area));
     }
 
     static void count(Exchange exchange) {
@@ -40,7 +37,7 @@ final class SearchCalls {
     }
 
     static void countWithin(Exchange exchange) {
-        withPolygon(exchange, area -> count(exchange, area));
+        withPolygon(exchange, exchange.takeBody(), area -> count(exchange, area));
     }
 
     static boolean wantsGeoJson(Target target) {
@@ -104,25 +101,14 @@ final class SearchCalls {
                         target.number("south"), target.number("west"), target.number("north"), target.number("east")));
     }
 
-    /** A large one is built on another thread, or it would hold up every connection of this one. */
-    private static void withPolygon(Exchange exchange, Consumer<Search> then) {
+    static void withPolygon(Exchange exchange, byte[] body, Consumer<Search> then) {
         Target target = exchange.target();
-        byte[] body = exchange.takeBody();
-        Supplier<Search> build = () -> GeoJson.polygon(body);
+        Consumer<Search> goOn = shape -> then.accept(centred(target, shape));
         if (body.length <= Areas.SMALL_POLYGON_BYTES) {
-            then.accept(centred(target, build.get()));
-            return;
+            goOn.accept(GeoJson.polygon(body));
+        } else {
+            exchange.compute(exchange.worker().polygons(), () -> GeoJson.polygon(body), goOn);
         }
-        Consumer<Supplier<Search>> goOn = shape -> {
-            try {
-                then.accept(centred(target, shape.get()));
-            } catch (RuntimeException | OutOfMemoryError e) {
-                exchange.fail(e);
-            }
-        };
-        Runnable refuse = () -> exchange.fail(
-                new MeanderException(ErrorCode.OVERLOADED, "the gateway has too many large polygons to check"));
-        exchange.worker().polygons().submit(exchange.connection, build, goOn, refuse);
     }
 
     /** A box or polygon may have a centre for its distances, and a radius. */

@@ -1,10 +1,13 @@
 package dev.meander.gateway.json;
 
 import static dev.meander.gateway.common.Errors.invalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Fences;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
+import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Errors;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
@@ -12,17 +15,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Reads a polygon as RFC 7946 has it: a Polygon or MultiPolygon, by itself or in a Feature or FeatureCollection. */
+/** Reads a polygon as RFC 7946 has it: a Polygon or MultiPolygon, by itself or in a Feature or FeatureCollection. Also reads fences. */
 public final class GeoJson {
     /** An array and up to three numbers for each vertex, and room for the rings that close themselves. */
     private static final int MAX_VALUES = 8 * Polygon.MAX_VERTICES;
 
-    private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features");
+    private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features", "id");
+
+    /** What a vertex takes in memory once it is indexed. So does a circle, and each ring and polygon beyond its vertices. */
+    private static final int ARRAY_BYTES = 400;
 
     private final List<List<List<Position>>> parts = new ArrayList<>();
     private int values;
@@ -34,6 +42,86 @@ public final class GeoJson {
         GeoJson reader = new GeoJson();
         reader.add(WriteFields.parse(body, reader::value));
         return Search.polygons(reader.parts);
+    }
+
+    /** About what its shapes will take, known before they are built. */
+    public static long memoryOf(byte[] body) {
+        return ARRAY_BYTES
+                * IntStream.range(0, body.length).filter(at -> body[at] == '[').count();
+    }
+
+    /** Each fence's id is that of its feature, as JSON, so that a number stays one. Throws like {@link #polygon}. */
+    public static Fences fences(byte[] body) {
+        return WriteFields.parse(body, json -> {
+                    Fences.Builder fences = Fences.builder();
+                    boolean collection = false;
+                    for (String name = json.isExpectedStartObjectToken() ? json.nextName() : null;
+                            name != null;
+                            name = json.nextName()) {
+                        if (json.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
+                            addFences(json, fences);
+                        }
+                        collection |= name.equals("type") && json.getString().equals("FeatureCollection");
+                        json.skipChildren();
+                    }
+                    if (!collection) {
+                        throw invalid("the fences must be a GeoJSON FeatureCollection");
+                    }
+                    return fences;
+                })
+                .build();
+    }
+
+    /** One feature at a time, since all of them as maps would take many times the memory. */
+    private static void addFences(JsonParser json, Fences.Builder fences) {
+        for (int number = 1; json.nextToken() != JsonToken.END_ARRAY; number++) {
+            try {
+                GeoJson reader = new GeoJson();
+                reader.addFence(reader.value(json), fences);
+            } catch (MeanderException e) {
+                throw new MeanderException(e.code(), "feature " + number + ": " + e.getMessage());
+            }
+        }
+    }
+
+    private void addFence(Object value, Fences.Builder fences) {
+        if (!(value instanceof Map<?, ?> feature && feature.get("id") instanceof String id)) {
+            throw invalid("a fence is a Feature with an id, which is a text or a number");
+        }
+        if (!(feature.get("geometry") instanceof Map<?, ?> shape && "Point".equals(shape.get("type")))) {
+            add(feature.get("geometry"));
+            fences.polygons(id, parts);
+        } else if (feature.get("properties") instanceof Map<?, ?> properties
+                && properties.get("radius_m") instanceof Double radius) {
+            Position centre = position(Objects.requireNonNullElse(shape.get("coordinates"), ""));
+            fences.circle(id, centre.lat(), centre.lon(), radius);
+        } else {
+            throw invalid("a Point needs the number radius_m among its properties");
+        }
+    }
+
+    /** Null unless it is a text or a number. */
+    private static @Nullable String idOf(JsonParser json) {
+        if (json.currentToken() == JsonToken.VALUE_STRING) {
+            Bytes quoted = new Bytes(json.getStringLength());
+            Strings.add(quoted, json.getString());
+            return new String(quoted.take(), UTF_8);
+        }
+        return json.skipChildren().currentToken().isNumeric() ? json.getString() : null;
+    }
+
+    private Map<String, @Nullable Object> members(JsonParser json, Set<String> wanted) {
+        Map<String, @Nullable Object> object = new HashMap<>();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            if (json.nextToken() == JsonToken.START_OBJECT && name.equals("properties")) {
+                object.put(name, members(json, Set.of("radius_m")));
+            } else if (wanted.contains(name)) {
+                object.put(name, name.equals("id") ? idOf(json) : value(json));
+            } else {
+                json.skipChildren();
+            }
+        }
+        return object;
     }
 
     /** As lists and maps, without the members that do not matter. They may come in any order. */
@@ -50,16 +138,7 @@ public final class GeoJson {
             return list;
         }
         if (json.isExpectedStartObjectToken()) {
-            Map<String, Object> object = new HashMap<>();
-            for (String name = json.nextName(); name != null; name = json.nextName()) {
-                json.nextToken();
-                if (MEMBERS.contains(name)) {
-                    object.put(name, value(json));
-                } else {
-                    json.skipChildren();
-                }
-            }
-            return object;
+            return members(json, MEMBERS);
         }
         return json.currentToken().isNumeric() ? (Object) json.getDoubleValue() : json.getString();
     }

@@ -57,7 +57,7 @@ final class RecordFilter {
         return switch (record.kind()) {
             case BREAK -> (record.layerBits() & layerBits) != 0 && keys.overlaps(record.span());
             case DROP -> hasLayer(record) && keys.overlaps(record.span());
-            case DEPART -> request.getDepartures() && wantsItem(record);
+            case DEPART, ERASE -> request.getDepartures() && wantsItem(record);
             case PUT, DELETE, EXPIRE -> wantsItem(record);
         };
     }

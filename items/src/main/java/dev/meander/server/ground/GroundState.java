@@ -547,7 +547,7 @@ public final class GroundState implements RangeState {
 
     /** The floor stands in for the notes of the items that go. */
     private DropStepReply erase(LayerErasure erasure, Changes changes) {
-        erasure.apply(span, index(), changes);
+        erasure.apply(span, index(), history, changes);
         erasure.deleteKeptRows(notes, changes);
         floor = Math.max(floor, erasure.highestVersion());
         recount();

@@ -6,17 +6,24 @@ import dev.meander.index.GroundIndex;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
+import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.wire.DropStep;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The ground's step of a drop: removes each item of the layer that its cut covers. They leave no notes. */
 final class LayerErasure {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Erased(Key key, ItemName name, byte[] row) {}
+
     private final String layer;
 
     /** By the first cell of each part of the homes. Only a drop of version 2 has more than one. */
@@ -51,19 +58,23 @@ final class LayerErasure {
     }
 
     /** Throws the layer's whole tree away, and puts back any items that have been written since the cut. */
-    void apply(Span span, GroundIndex index, Changes changes) {
+    void apply(Span span, GroundIndex index, RangeHistory history, Changes changes) {
         boolean cull = index.count(layer) > index.count() / RangeState.CULL_ONE_IN;
         if (cull) {
             changes.cullRows(span, LayerNames.prefix(layer));
         }
         byte[] layerBytes = layer.getBytes(StandardCharsets.UTF_8);
-        index.removeLayer(layer, cull ? Collections.min(cuts.values()) : 0, (row, cell) -> {
+        boolean recorded = history.records(new ItemName(LayerNames.prefix(layer)));
+        List<Erased> erased = new ArrayList<>();
+        index.removeLayer(layer, cull && !recorded ? Collections.min(cuts.values()) : 0, (row, cell) -> {
             ItemName name = ItemName.of(
                     layerBytes, Arrays.copyOfRange(row, Rows.HEADER_BYTES, Rows.HEADER_BYTES + Rows.idBytes(row, 0)));
             boolean stays = Rows.version(row, 0)
                     > cuts.floorEntry(name.homeKey().cell()).getValue();
             if (stays) {
                 index.put(cell, name, row);
+            } else if (recorded) {
+                erased.add(new Erased(name.groundKey(cell), name, row));
             }
             if (stays && cull) {
                 changes.putRow(name.groundKey(cell), name.bytes(), row);
@@ -71,5 +82,8 @@ final class LayerErasure {
                 changes.deleteRow(name.groundKey(cell), name.bytes());
             }
         });
+        erased.sort(Comparator.comparing(Erased::key).thenComparing(Erased::name));
+        long cut = highestVersion();
+        erased.forEach(item -> history.erased(item.name, cut, item.key.cell(), item.row));
     }
 }

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.toList;
 
 import dev.meander.client.Hit;
 import dev.meander.client.ItemChange;
+import dev.meander.client.WatchEvent;
 import dev.meander.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class History {
     private final Map<Name, Timeline> items = new LinkedHashMap<>();
     private final List<Read> reads = new ArrayList<>();
     private final List<Following> feeds = new ArrayList<>();
+    private final List<Watching> watches = new ArrayList<>();
     private boolean unfolding;
     private int lastTag;
     private boolean oneCut;
@@ -72,6 +75,18 @@ public final class History {
         return feeds.stream().mapToLong(feed -> FeedCheck.check(feed, items)).sum();
     }
 
+    public Watching watch(Watching.Terms terms) {
+        watches.add(new Watching(terms));
+        return watches.getLast();
+    }
+
+    /** After {@link #check}. Returns how many writes the watches had to show inside. */
+    public long checkWatches() {
+        return watches.stream()
+                .mapToLong(watch -> WatchCheck.check(watch, items))
+                .sum();
+    }
+
     /** The cluster has come to rest. A write that a read has shown must stay from now on, though its outcome be unknown. */
     public void rest(long now) {
         items.values().forEach(item -> item.restBegan = now);
@@ -117,6 +132,13 @@ public final class History {
                     timeline.observe(hit.item(), read);
                 }
             }
+        }
+        for (Watching watch : watches) {
+            watch.events.stream()
+                    .map(WatchEvent::item)
+                    .filter(Objects::nonNull)
+                    .forEach(item ->
+                            items.computeIfAbsent(Name.of(item), Timeline::new).observe(item, watch));
         }
         for (Following feed : feeds) {
             for (ItemChange change : feed.changes) {

@@ -64,12 +64,15 @@ final class ReadCheck {
         if (states.stream().noneMatch(state -> Timeline.isCopy(item, state, question.values()))) {
             throw timeline.violation("stale item", item + " came back: " + read);
         }
-        boolean meets = question.terms().where().stream()
-                .allMatch(clause ->
-                        clause.holds(name -> Optional.ofNullable(item.fields().get(name))));
-        if (!meets || !mayCount(Name.of(item), new Point(item.lat(), item.lon()))) {
+        if (!meets(item, question.terms().where()) || !mayCount(Name.of(item), new Point(item.lat(), item.lon()))) {
             throw timeline.violation("nothing outside", item + " came back: " + read);
         }
+    }
+
+    static boolean meets(Item item, List<Clause> where) {
+        return where.stream()
+                .allMatch(clause ->
+                        clause.holds(name -> Optional.ofNullable(item.fields().get(name))));
     }
 
     private boolean mayMatch(Change change) {

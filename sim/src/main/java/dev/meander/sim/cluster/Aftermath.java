@@ -50,6 +50,7 @@ public final class Aftermath {
             // A wrong answer is the better clue, so it takes the place of any failure that may have followed from it.
             world.count("check.items-owed", cluster.history.check());
             world.count("check.changes-owed", cluster.history.checkFeeds());
+            world.count("check.visits-owed", cluster.history.checkWatches());
         }
         finale.run();
         cluster.running().forEach(machine -> machine.stop(false));

@@ -1,18 +1,23 @@
 package dev.meander.sim.cluster;
 
 import com.google.common.collect.Sets;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.protocol.Protocol;
 import dev.meander.server.config.Setting;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Clause;
 import dev.meander.sim.check.Following;
 import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Read;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.check.Watching;
 import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Town;
+import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import dev.meander.wire.Server;
@@ -21,12 +26,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Random consumers of the change feed, and what must hold of them once the faults have ended. */
+/** Random consumers of the change feed and callers of watches, and what must hold of them once the faults have ended. */
 public final class Feeds {
     private final SimCluster cluster;
     private final World world;
     private final List<Follower> followers = new ArrayList<>();
+    private final List<Watcher> watchers = new ArrayList<>();
 
     public Feeds(SimCluster cluster) {
         this.cluster = cluster;
@@ -47,11 +54,35 @@ public final class Feeds {
             Follower follower = new Follower(world, cluster.history, List.copyOf(cluster.clients), terms);
             followers.add(follower);
             world.after(world.between(1, withinNanos), () -> follower.follow(calm));
+            for (long k = world.between(1, 4); k > 0; k--) {
+                Watcher watcher =
+                        new Watcher(world, cluster.history, List.copyOf(cluster.clients), watchOf(towns, layers));
+                double quitting = world.pick(List.of(0.0, 0.002, 0.05));
+                watchers.add(watcher);
+                world.after(world.between(1, withinNanos), () -> watcher.follow(calm, quitting));
+            }
         }
+    }
+
+    private Watching.Terms watchOf(List<Town> towns, List<String> layers) {
+        List<Area> areas = Stream.generate(() -> world.pick(towns))
+                .map(town -> world.chance(0.6) ? town.circle() : town.shape())
+                .limit(world.between(1, 8))
+                .toList();
+        Question search = new Question(Read.Kind.SEARCH, areas.getFirst(), layers, null, 0, false, true);
+        if (world.chance(0.4)) {
+            return new Watching.Terms(
+                    search,
+                    areas.stream().filter(area -> !(area instanceof Area.Box)).toList());
+        }
+        List<Clause> where = world.pick(
+                List.of(List.of(), List.of(new Clause("n", ">", 1.0)), List.of(new Clause("s", Clause.IS_NULL, ""))));
+        return new Watching.Terms(search.with(new Read.Terms(where, null, null)), List.of());
     }
 
     public void stop() {
         followers.forEach(Follower::stop);
+        watchers.forEach(Watcher::stop);
     }
 
     /** Each must get the rest of its changes, and those must leave the items that an export gives. */
@@ -64,9 +95,16 @@ public final class Feeds {
             MeanderException error = follower.catchUp();
             if (error == null) {
                 compareWithExport(follower.given());
-            } else if (!follower.hasExpired() || !isExplained(String.valueOf(error.getMessage()))) {
-                throw new Violation("liveness", "a feed cannot go on: " + error.getMessage() + cluster.describe());
             }
+            excuse("a feed", error);
+        }
+        watchers.forEach(watcher -> excuse("a watch", watcher.catchUp()));
+    }
+
+    private void excuse(String caller, @Nullable MeanderException error) {
+        if (error != null
+                && (error.code() != ErrorCode.CURSOR_EXPIRED || !isExplained(String.valueOf(error.getMessage())))) {
+            throw new Violation("liveness", caller + " cannot go on: " + error.getMessage() + cluster.describe());
         }
     }
 

@@ -275,7 +275,7 @@ public final class SimClient {
         }
     }
 
-    private void failed(MeanderException error) {
+    void failed(MeanderException error) {
         if (!List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN)
                 .contains(error.code())) {
             throw new Violation("wrong error", error.code() + " for a valid call: " + error.getMessage());
@@ -284,7 +284,7 @@ public final class SimClient {
     }
 
     /** Goes on in a task of its own, since a future would swallow a failed check. */
-    private <T> void await(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable MeanderException> then) {
+    <T> void await(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable MeanderException> then) {
         var _ = future.whenComplete((value, thrown) -> loop.at(world.now(), () -> {
             Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
             if (cause != null && !(cause instanceof MeanderException)) {
@@ -394,7 +394,7 @@ public final class SimClient {
         return change.details.ttlMillis() == 0 ? write : write.ttl(Duration.ofMillis(change.details.ttlMillis()));
     }
 
-    private static Search toSearch(Question question) {
+    static Search toSearch(Question question) {
         Search search = switch (question.area()) {
             case Area.Circle(Point centre, double meters) -> Search.circle(centre.lat(), centre.lon(), meters);
             case Area.Triangle(Point a, Point b, Point c) ->

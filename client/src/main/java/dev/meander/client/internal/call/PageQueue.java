@@ -36,6 +36,7 @@ public final class PageQueue<T> implements Pages<T> {
 
     private @Nullable MeanderException error;
     private Runnable onRoom = () -> {};
+    private Runnable onAwaited = () -> {};
     private boolean finished;
     private boolean patrolling;
     private long readNanos;
@@ -55,6 +56,15 @@ public final class PageQueue<T> implements Pages<T> {
 
     public void onRoom(Runnable onRoom) {
         this.onRoom = onRoom;
+    }
+
+    /** For a filler that makes each page only when it is asked for. The task runs within that call. */
+    public void onAwaited(Runnable onAwaited) {
+        this.onAwaited = onAwaited;
+    }
+
+    public boolean isAwaited() {
+        return reader != null && !reader.isDone();
     }
 
     public int room() {
@@ -119,6 +129,9 @@ public final class PageQueue<T> implements Pages<T> {
         reader = future;
         offered = Optional.empty();
         serve();
+        if (isAwaited()) {
+            onAwaited.run();
+        }
     }
 
     @SuppressWarnings({"OptionalEquality", "ReferenceEquality"}) // the very page
@@ -129,6 +142,7 @@ public final class PageQueue<T> implements Pages<T> {
     private void stop() {
         finished = true;
         onRoom = () -> {};
+        onAwaited = onRoom;
         if (scope == null || scope.hasEnded()) {
             serve();
         } else {

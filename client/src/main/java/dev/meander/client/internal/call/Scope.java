@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,30 @@ public final class Scope {
         return !ended;
     }
 
+    /** For a call that has no end, and a limit of its own. */
+    public void giveUpPlace() {
+        if (admitted) {
+            admitted = false;
+            group.running.lazySet(group.running.get() - 1);
+            group.usage.reads.decrementAndGet();
+        }
+    }
+
+    /** Makes scopes on this thread for work that several calls share, each from what it does on a failure. */
+    public Function<Consumer<MeanderException>, Scope> siblings() {
+        return factory(cluster, options, group);
+    }
+
+    private static Function<Consumer<MeanderException>, Scope> factory(
+            Cluster cluster, ClientOptions options, Group group) {
+        return onFailure -> new Scope(
+                cluster,
+                options,
+                group,
+                cluster.loop.nanos() + options.timeout().toNanos(),
+                onFailure);
+    }
+
     /** Whether its caller may have given it up, so that it must change nothing more. */
     public boolean isAbandoned() {
         return pauses != group.usage.pauses.getAsInt();
@@ -121,7 +146,7 @@ public final class Scope {
         return patient;
     }
 
-    long nanosLeft() {
+    public long nanosLeft() {
         return deadlineNanos - cluster.loop.nanos();
     }
 
@@ -219,10 +244,7 @@ public final class Scope {
     private void release() {
         if (!ended) {
             ended = true;
-            if (admitted) {
-                group.running.lazySet(group.running.get() - 1);
-                group.usage.reads.decrementAndGet();
-            }
+            giveUpPlace();
             if (countedBytes() > 0) {
                 group.usage.answerBytes.addAndGet(-heldBytes);
             }

@@ -50,6 +50,10 @@ final class AwaitNews {
         });
     }
 
+    void cancel() {
+        end(0);
+    }
+
     private void call(Peer peer, HistoryRequest request) {
         long timeout = MAX_WAIT_NANOS + cluster.map.failover().callNanos();
         cluster.peers.call(peer, Message.newBuilder().setHistory(request), timeout, reply -> {

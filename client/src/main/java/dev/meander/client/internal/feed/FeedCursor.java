@@ -1,6 +1,7 @@
 package dev.meander.client.internal.feed;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.meander.client.ErrorCode;
@@ -37,6 +38,14 @@ final class FeedCursor {
                 .setSlice(feed.homes().equals(Span.HOMES) ? 0 : fingerprint(Wire.of(feed.homes())));
     }
 
+    /** Likewise. A watch of a search has yet to list any item. */
+    static FeedPosition.Builder of(WatchSpec watch) {
+        FeedPosition.Watch.Builder state = FeedPosition.Watch.newBuilder();
+        return of(watch.feed())
+                .setArea(Long.hashCode(watch.fingerprint()) | 1)
+                .setWatch(watch.search() == null ? state : state.setListed(ByteString.EMPTY));
+    }
+
     static String text(FeedPosition position) {
         byte[] body = position.toByteArray();
         ByteBuffer bytes = ByteBuffer.allocate(HEAD_BYTES + body.length)
@@ -48,16 +57,35 @@ final class FeedCursor {
 
     /** A cursor of all ground or all names may go on as that of any area or slice, but never the reverse. */
     static FeedPosition.Builder parse(String text, FeedSpec feed) {
+        return parse(text, of(feed));
+    }
+
+    static FeedPosition.Builder parse(String text, WatchSpec watch) {
+        FeedPosition.Builder given = parse(text, of(watch));
+        if (Long.compareUnsigned(given.getWatch().getReplayNanos(), given.getTime()) >= 0) {
+            throw malformed();
+        }
+        return given;
+    }
+
+    private static MeanderException malformed() {
+        return Checks.invalid("the cursor is malformed: it is not one that a feed or a watch gave, or not all of one");
+    }
+
+    private static FeedPosition.Builder parse(String text, FeedPosition.Builder wanted) {
         FeedPosition given = decode(text);
         if (given == null || given.getTime() <= 0) {
-            throw Checks.invalid("the cursor is malformed: it is not one that a feed gave, or not all of one");
+            throw malformed();
         }
-        FeedPosition.Builder wanted = of(feed);
+        if (given.hasWatch() != wanted.hasWatch()) {
+            throw Checks.invalid("the cursor is of " + (given.hasWatch() ? "a watch" : "a change feed"));
+        }
         if (given.getLayers() != wanted.getLayers()) {
             throw Checks.invalid("the cursor is of another layer");
         }
         if (given.getArea() != 0 && given.getArea() != wanted.getArea()) {
-            throw Checks.invalid("the cursor is of another area");
+            throw Checks.invalid(
+                    "the cursor is of another area" + (given.hasWatch() ? ", or of other conditions or fences" : ""));
         }
         if (given.getSlice() != 0 && given.getSlice() != wanted.getSlice()) {
             throw Checks.invalid("the cursor is of another slice");

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.feed;
 
+import com.google.common.collect.Iterables;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Operation;
@@ -97,6 +98,14 @@ final class HistoryRound extends Operation {
         shares.forEach((target, share) -> send(target, share, shares.size()));
         long next = now + Math.min(nanosLeft(), WATCH_NANOS);
         wakeBy(resting.isEmpty() ? next : Math.min(next, retryNanos));
+    }
+
+    /** The keys that it still waits for. */
+    SpanSet unanswered() {
+        SpanSet keys = new SpanSet();
+        asks.forEach(ask -> ask.parts.forEach(part -> keys.add(part.span)));
+        Iterables.concat(unasked, resting).forEach(part -> keys.add(part.span));
+        return keys;
     }
 
     private void assign(Part whole, Map<Target, List<Part>> shares, long now) {

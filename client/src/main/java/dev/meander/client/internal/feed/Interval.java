@@ -1,7 +1,9 @@
 package dev.meander.client.internal.feed;
 
 import com.google.common.math.IntMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
+import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.SpanSet;
@@ -36,6 +38,7 @@ final class Interval {
     /** Whether some server had more than a page. */
     boolean full;
 
+    private boolean keepsBreaks;
     private final Scope scope;
     private final HistoryRequest question;
     private final FeedPosition.Builder position;
@@ -46,6 +49,18 @@ final class Interval {
         this.question = question;
         this.position = position;
         this.through = question.getUntil();
+    }
+
+    /** For a reader of several cursors, of which a break ends only some. */
+    @CanIgnoreReturnValue
+    Interval keepingBreaks() {
+        keepsBreaks = true;
+        return this;
+    }
+
+    static MeanderException gap() {
+        return FeedCursor.expired(
+                "the history has a gap since, as from a recovery, or a time in which no feed read it");
     }
 
     /** Nobody waits for a backlog by the millisecond, so its pages are larger than a search's. */
@@ -85,9 +100,8 @@ final class Interval {
     void finish(Consumer<Interval> done) {
         records.removeIf(record -> record.time() > through);
         records.sort(HistoryRecord.ORDER);
-        if (records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
-            scope.fail(FeedCursor.expired(
-                    "the history has a gap since, as from a recovery, or a time in which no feed read it"));
+        if (!keepsBreaks && records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
+            scope.fail(gap());
         } else {
             done.accept(this);
         }

@@ -94,7 +94,7 @@ final class PageBuilder {
             case DELETE -> addRemoval(Op.DELETE, record);
             case EXPIRE -> addRemoval(Op.EXPIRE, record);
             case DROP -> addDrop(record);
-            case DEPART, BREAK -> {}
+            case DEPART, ERASE, BREAK -> {}
         }
     }
 

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** One call for a page of changes. It reads until it has all that was acknowledged before it began, or the page is full. */
 public final class Poll {
     /** A caller that waits for changes is given at least so much time's worth, so that it cannot keep the servers busy. */
-    private static final long MIN_STEP_NANOS = 4_000_000;
+    static final long MIN_STEP_NANOS = 4_000_000;
+
+    interface Rounds {
+        void read(HistoryRequest.Builder request, Consumer<Interval> then);
+    }
 
     private final Scope scope;
     private final FeedSpec feed;
@@ -61,25 +65,39 @@ public final class Poll {
         };
     }
 
-    /** The first round starts the recording, and the second has all ranges close a time after that. */
     private void open(boolean snapshot) {
+        open(
+                scope,
+                feed,
+                position,
+                this::round,
+                snapshot ? () -> Snapshot.begin(scope, position, this::resume) : () -> finish(false));
+    }
+
+    /** Sets the position to now. The first round starts the recording, and the second has all ranges close a time after that. */
+    static void open(Scope scope, FeedSpec feed, FeedPosition.Builder position, Rounds rounds, Runnable then) {
         position.setEpoch(Long.MAX_VALUE);
-        round(
+        rounds.read(
                 feed.request(0),
-                started -> round(feed.request(0).setAtLeast(started.newest).setUntil(started.newest), closed -> {
-                    position.setCluster(scope.cluster.feed.cluster())
-                            .setTime(closed.through)
-                            .setEpoch(Math.max(started.epoch, lastRecovery()));
-                    if (snapshot) {
-                        Snapshot.begin(scope, position, this::resume);
-                    } else {
-                        finish(false);
-                    }
-                }));
+                started ->
+                        rounds.read(feed.request(0).setAtLeast(started.newest).setUntil(started.newest), closed -> {
+                            position.setCluster(scope.cluster.feed.cluster())
+                                    .setTime(closed.through)
+                                    .setEpoch(Math.max(started.epoch, lastRecovery(scope)));
+                            then.run();
+                        }));
+    }
+
+    /** Fails the call, and returns false, if the position is of another cluster. */
+    static boolean checkCluster(Scope scope, FeedPosition.Builder position) {
+        if (position.getCluster() != scope.cluster.feed.cluster()) {
+            scope.fail(Errors.onLoop(ErrorCode.INVALID, "the cursor is of another cluster"));
+        }
+        return !scope.hasEnded();
     }
 
     /** Of any ground: a range takes a neighbour's epoch when the two merge. */
-    private long lastRecovery() {
+    private static long lastRecovery(Scope scope) {
         return scope.cluster.map.routes(Span.GROUND).stream()
                 .mapToLong(route -> Ids.epochOf(route.generation()))
                 .max()
@@ -87,9 +105,10 @@ public final class Poll {
     }
 
     private void resume() {
-        if (position.getCluster() != scope.cluster.feed.cluster()) {
-            scope.fail(Errors.onLoop(ErrorCode.INVALID, "the cursor is of another cluster"));
-        } else if (position.hasSnapshot()) {
+        if (!checkCluster(scope, position)) {
+            return;
+        }
+        if (position.hasSnapshot()) {
             new Snapshot(scope, feed, position, page).readPage(() -> goOn(this::resume));
         } else {
             read(isWaiting() ? position.getTime() + MIN_STEP_NANOS : 0);

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.read;
 
 import com.google.common.hash.Hashing;
+import dev.meander.client.Item;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
@@ -11,6 +12,7 @@ import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link dev.meander.client.Search} asks for, already checked. Immutable. */
@@ -90,6 +92,21 @@ public final class SearchSpec {
         return Hashing.farmHashFingerprint64()
                 .hashBytes(request.build().toByteArray())
                 .asLong();
+    }
+
+    /** Without the parts that the search leaves out. */
+    public Item trimmed(Item item) {
+        return values && attributes
+                ? item
+                : new Item(
+                        item.layer(),
+                        item.id(),
+                        item.lat(),
+                        item.lon(),
+                        values ? item.value() : new byte[0],
+                        item.version(),
+                        attributes ? item.fields() : Map.of(),
+                        attributes ? item.timeLeft() : null);
     }
 
     /** Only names and positions. */

@@ -3,9 +3,11 @@ package dev.meander.client.internal.rows;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import dev.meander.client.Item;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.WireItem;
@@ -124,6 +126,20 @@ public final class Row {
     public ByteString attributes() {
         int from = chunk.attributesAt(row);
         return unsafeWrap(chunk.bytes, from, chunk.attributesAt(row + 1) - from);
+    }
+
+    public Item item(long nowMillis) {
+        int from = chunk.attributesAt(row);
+        int to = chunk.attributesAt(row + 1);
+        return new Item(
+                chunk.layer,
+                name().id(),
+                chunk.lat(row),
+                chunk.lon(row),
+                Arrays.copyOfRange(chunk.bytes, valueAt, valueAt + chunk.valueBytes(row)),
+                chunk.version(row),
+                Attributes.fields(chunk.bytes, from, to),
+                Attributes.timeLeft(chunk.bytes, from, to, nowMillis));
     }
 
     public Bookmark bookmark() {

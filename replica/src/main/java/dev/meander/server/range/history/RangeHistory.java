@@ -110,6 +110,11 @@ public final class RangeHistory {
         }
     }
 
+    /** A drop takes this row, of a layer that it {@link #records}. All replicas must take them in one order. */
+    public void erased(ItemName name, long cut, long cell, byte[] row) {
+        log.append(HistoryRecord.erasure(nextTime(), cell, name, row, cut));
+    }
+
     /** The step has erased some items. A drop of version 2 has no one cut, so that no record could stand for it. */
     public void dropped(DropStep step, Span span) {
         String layer = step.getDrop().getLayer();

@@ -1,0 +1,115 @@
+package dev.meander.client.internal.feed;
+
+import dev.meander.client.Item;
+import dev.meander.client.WatchEvent;
+import dev.meander.client.WatchPage;
+import dev.meander.client.internal.call.PageQueue;
+import dev.meander.client.internal.call.Scope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The events of one watch that its caller has yet to ask for. */
+final class Outbox {
+    private static final int PAGE_BYTES = 256 << 10;
+
+    /** A watch stops reading when it holds so much. */
+    private static final int MAX_BYTES = 16 << 20;
+
+    /** Or so much, while the watches together are over their share of memory. */
+    private static final int MIN_BYTES = 8 << 10;
+
+    /** What an event takes in memory, beyond its id and value; and each field. */
+    private static final int EVENT_BYTES = 384;
+
+    private static final int FIELD_BYTES = 128;
+
+    /** The memory of all outboxes of a client. */
+    static final class Budget {
+        private long bytes;
+    }
+
+    private final Scope scope;
+    private final PageQueue<WatchPage> pages;
+    private final Budget budget;
+    private final Queue<WatchEvent> events = new ArrayDeque<>(0);
+    private long bytes;
+    private long lastPageNanos;
+
+    Outbox(Scope scope, PageQueue<WatchPage> pages, Budget budget) {
+        this.scope = scope;
+        this.pages = pages;
+        this.budget = budget;
+        this.lastPageNanos = scope.cluster.loop.nanos();
+        scope.onRelease(() -> {
+            events.clear();
+            count(-bytes);
+        });
+    }
+
+    static long bytesOf(@Nullable Item item) {
+        return item == null
+                ? EVENT_BYTES
+                : EVENT_BYTES
+                        + item.id().length()
+                        + item.value().length
+                        + (long) FIELD_BYTES * item.fields().size();
+    }
+
+    void add(WatchEvent event) {
+        if (!scope.hasEnded()) {
+            events.add(event);
+            count(bytesOf(event.item()));
+        }
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    boolean isEmpty() {
+        return bytes == 0;
+    }
+
+    boolean isFull() {
+        return bytes > (budget.bytes > scope.options.maxAnswerBytes() / 4 ? MIN_BYTES : MAX_BYTES);
+    }
+
+    long lastPageNanos() {
+        return lastPageNanos;
+    }
+
+    /** Gives the caller a page, if it waits for one and there is any event. */
+    void flush() {
+        if (isEmpty() || !pages.isAwaited()) {
+            return;
+        }
+        List<WatchEvent> page = new ArrayList<>();
+        for (long rest = Math.max(0, bytes - PAGE_BYTES); bytes > rest; ) {
+            count(-bytesOf(events.element().item()));
+            page.add(events.remove());
+        }
+        give(page, page.get(page.size() - 1).cursor());
+    }
+
+    /** Likewise a page with only this cursor, if there is no event. */
+    void offerCursor(Supplier<String> cursor) {
+        if (isEmpty() && pages.isAwaited()) {
+            give(List.of(), cursor.get());
+        }
+    }
+
+    private void give(List<WatchEvent> page, String cursor) {
+        lastPageNanos = scope.cluster.loop.nanos();
+        pages.add(new WatchPage(Collections.unmodifiableList(page), cursor));
+    }
+
+    private void count(long more) {
+        bytes += more;
+        budget.bytes += more;
+    }
+}

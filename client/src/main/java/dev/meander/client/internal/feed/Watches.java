@@ -1,0 +1,128 @@
+package dev.meander.client.internal.feed;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchPage;
+import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.PageQueue;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.wire.FeedPosition;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The watches of one client: starts each, and finds it a reader to share. On one loop. */
+public final class Watches implements SharedReader.Pool {
+    /** A start takes two or three requests for the history, of which a server works on 5,000 a second. */
+    private static final long START_NANOS = 1_000_000;
+
+    private final Set<SharedReader> readers = new LinkedHashSet<>();
+    private final Set<Subscription> suspended = new HashSet<>();
+    private final Outbox.Budget budget = new Outbox.Budget();
+    private long nextStartNanos;
+    private int count;
+
+    /** The watch lasts until its scope ends. */
+    public void start(Scope scope, WatchSpec watch, @Nullable String cursor, PageQueue<WatchPage> pages) {
+        FeedPosition.Builder position;
+        try {
+            position = cursor == null ? FeedCursor.of(watch) : FeedCursor.parse(cursor, watch);
+        } catch (MeanderException e) {
+            scope.fail(e);
+            return;
+        }
+        if (count == Watch.MAX_WATCHES) {
+            scope.fail(Errors.onLoop(ErrorCode.OVERLOADED, "there are " + Watch.MAX_WATCHES + " watches here already"));
+        }
+        if (scope.hasEnded()) {
+            return;
+        }
+        count++;
+        scope.onRelease(() -> count--);
+        scope.giveUpPlace();
+        LongConsumer subscribe = newest -> subscribe(scope, watch, position, newest, pages);
+        Runnable begin = () -> begin(scope, watch, position, subscribe);
+        long now = scope.cluster.loop.nanos();
+        nextStartNanos = Math.max(now, nextStartNanos + START_NANOS);
+        scope.cluster.loop.schedule(nextStartNanos - now, () -> {
+            scope.renew();
+            new AwaitMap(scope, begin).resume();
+        });
+    }
+
+    /** By itself, so that a bad cursor or ground that is down troubles no other watch. {@code then} is given the time of the newest change. */
+    private static void begin(Scope scope, WatchSpec watch, FeedPosition.Builder position, LongConsumer then) {
+        Poll.Rounds rounds = (request, done) -> new HistoryRound(
+                        scope, watch.covering(), new Interval(scope, request.build(), position), done)
+                .resume();
+        if (position.getTime() == 0) {
+            Poll.open(scope, watch.feed(), position, rounds, () -> then.accept(0));
+        } else if (Poll.checkCluster(scope, position)) {
+            long from = position.getTime() - position.getWatch().getReplayNanos();
+            rounds.read(watch.feed().request(from).setUntil(from + 1), result -> then.accept(result.newest));
+        }
+    }
+
+    private void subscribe(
+            Scope scope, WatchSpec watch, FeedPosition.Builder position, long newest, PageQueue<WatchPage> pages) {
+        Subscription subscription = new Subscription(scope, watch, position, new Outbox(scope, pages, budget));
+        scope.onRelease(() -> suspended.remove(subscription));
+        pages.onAwaited(() -> scope.cluster.loop.execute(() -> {
+            subscription.deliver(scope.cluster.loop.nanos());
+            resumeIfDrained(subscription);
+        }));
+        subscription.prepare(newest, () -> {
+            assign(subscription);
+            subscription.deliver(scope.cluster.loop.nanos());
+        });
+    }
+
+    private void resumeIfDrained(Subscription watch) {
+        if (watch.isDrained() && suspended.remove(watch)) {
+            assign(watch);
+        }
+    }
+
+    private void assign(Subscription watch) {
+        readers.stream()
+                .filter(reader -> reader.suits(watch))
+                .findFirst()
+                .ifPresentOrElse(reader -> reader.add(watch), () -> regroup(List.of(watch)));
+    }
+
+    @Override
+    public void regroup(List<Subscription> watches) {
+        List<Subscription> alive =
+                watches.stream().filter(watch -> !watch.scope.hasEnded()).toList();
+        if (!alive.isEmpty()) {
+            SharedReader reader = new SharedReader(this, alive);
+            readers.add(reader);
+            alive.get(0).scope.cluster.loop.execute(reader::read);
+        }
+    }
+
+    @Override
+    public void suspend(Subscription watch) {
+        if (!watch.scope.hasEnded()) {
+            suspended.add(watch);
+        }
+    }
+
+    @Override
+    public @Nullable SharedReader successorOf(SharedReader reader) {
+        return readers.stream()
+                .filter(other -> !other.equals(reader) && other.canTakeOver(reader))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public void ended(SharedReader reader) {
+        readers.remove(reader);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.meander.gateway.http;
+
+import dev.meander.client.MeanderException;
+import dev.meander.client.Pages;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchEvent;
+import dev.meander.client.WatchPage;
+import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.json.EventsJson;
+import dev.meander.gateway.json.Json;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a watch as server-sent events, as fast as the caller reads them. The head waits for the first, so that an early failure gets its status. */
+final class EventStream {
+    static final String TYPE = "text/event-stream";
+
+    private final Exchange exchange;
+    private final Pages<WatchPage> pages;
+    private final boolean values;
+    private boolean asking;
+    private boolean begun;
+    private boolean ended;
+
+    private EventStream(Exchange exchange, Pages<WatchPage> pages, boolean values) {
+        this.exchange = exchange;
+        this.pages = pages;
+        this.values = values;
+    }
+
+    static void send(Exchange exchange, Watch watch, boolean values) {
+        new EventStream(exchange, exchange.worker().watcher().watch(watch), values).proceed();
+    }
+
+    private void proceed() {
+        Channel channel = exchange.connection.channel;
+        if (ended) {
+            return;
+        }
+        if (!channel.isActive() || (begun && exchange.connection.isFinishing())) {
+            end(null);
+            return;
+        }
+        exchange.onWake(this::proceed);
+        if (!asking && channel.isWritable()) {
+            asking = true;
+            var _ = pages.next()
+                    .whenCompleteAsync(this::received, exchange.worker().loop());
+        }
+    }
+
+    private void received(Optional<WatchPage> page, @Nullable Throwable thrown) {
+        asking = false;
+        if (ended) {
+            return;
+        }
+        if (thrown != null) {
+            end(thrown);
+            return;
+        }
+        try {
+            write(page.orElseThrow());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            end(e);
+        }
+        proceed();
+    }
+
+    private void write(WatchPage page) {
+        Bytes text = exchange.worker().scratch();
+        EventsJson json = new EventsJson(text, values);
+        for (WatchEvent event : page.events()) {
+            text.add("id: ")
+                    .add(event.cursor())
+                    .add("\nevent: ")
+                    .add(event.type().label())
+                    .add("\ndata: ");
+            json.addData(event);
+            text.add("\n\n");
+        }
+        if (page.events().isEmpty()) {
+            // Without data it is no event, but a browser keeps the id.
+            text.add("id: ").add(page.cursor()).add("\n\n");
+        }
+        exchange.requireRoom(text.size());
+        exchange.stream(TYPE, text.take(exchange.connection.channel.alloc()), false);
+        begun = true;
+        if (!exchange.wantsBody()) {
+            end(null);
+        }
+    }
+
+    /** Without a failure, the caller has gone or the gateway is stopping. */
+    private void end(@Nullable Throwable thrown) {
+        ended = true;
+        pages.close();
+        exchange.restartTiming();
+        if (thrown == null) {
+            exchange.breakOff(null);
+        } else if (begun) {
+            MeanderException error = Refusal.of(thrown).error;
+            Bytes text = exchange.worker()
+                    .scratch()
+                    .add("event: error\ndata: ")
+                    .add(Json.error(error))
+                    .add("\n\n");
+            exchange.stream(TYPE, Unpooled.wrappedBuffer(text.take()), false);
+            exchange.breakOff(error.code());
+        } else {
+            exchange.fail(thrown);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.meander.gateway.json;
+
+import dev.meander.client.Item;
+import dev.meander.client.WatchEvent;
+import dev.meander.gateway.common.Bytes;
+
+/** Encodes the events of a watch. The id of a fence must be JSON already, as {@link GeoJson#fences} makes it. */
+public final class EventsJson {
+    private final Bytes out;
+    private final ItemsJson items;
+
+    public EventsJson(Bytes out, boolean values) {
+        this.out = out;
+        this.items = new ItemsJson(new ItemsJson.Style(false, values, true), out);
+    }
+
+    /** With its name and cursor. */
+    public void add(WatchEvent event) {
+        addData(event);
+        out.setSize(out.size() - 1);
+        Strings.add(
+                out.add(event.type() == WatchEvent.Type.READY ? "\"event\":" : ",\"event\":"),
+                event.type().label());
+        Strings.add(out.add(",\"cursor\":"), event.cursor());
+        out.add('}');
+    }
+
+    public void addData(WatchEvent event) {
+        Item item = event.item();
+        if (item != null) {
+            items.add(item);
+            out.setSize(out.size() - 1);
+        } else if (event.type() == WatchEvent.Type.LEAVE) {
+            Strings.add(out.add("{\"layer\":"), event.layer());
+            Strings.add(out.add(",\"id\":"), event.id());
+            out.add(",\"version\":\"").addLong(event.version());
+            Strings.add(out.add("\",\"op\":"), event.cause().label());
+        } else {
+            out.add('{');
+        }
+        if (event.fence() != null) {
+            out.add(",\"fence\":").add(event.fence());
+        }
+        out.add('}');
+    }
+}
