@@ -165,7 +165,8 @@ public final class Loader implements Consumer<Row> {
         }
         quickestNanos = Math.min(quickestNanos, lane.tookNanos());
         boolean slow = lane.tookNanos() - quickestNanos > slowNanos || lane.hasRetried();
-        window = Math.clamp(window + (slow ? -1 : 1), 1, lanes.size());
+        // A window that grew while it was not used would all pile up at the first server to fall behind.
+        window = Math.clamp(Math.min(window, away.size() + 2) + (slow ? -1 : 1), 1, lanes.size());
     }
 
     private Lane takeReturned() {

@@ -12,6 +12,7 @@ import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import dev.meander.wire.InsertReceipt;
 import dev.meander.wire.InsertReply;
 import dev.meander.wire.InsertRequest;
@@ -104,6 +105,10 @@ final class Insert {
                 ask(request, done);
             } else if (mayHaveTakenEffect()) {
                 scope.fail(Errors.of(reply.getFailure()));
+            } else if (reply.getFailure().getCode() == Failure.Code.OVERLOADED) {
+                Outcome refused = new Outcome(0, false, Errors.of(reply.getFailure()));
+                items.forEach(item -> outcomes[item.position] = refused);
+                done.run();
             } else {
                 // The home wants ordinary writes: the items exist, or a stamp or the epoch does not suit it.
                 done.run();

@@ -40,7 +40,7 @@ public final class Locate extends Operation {
                 reply -> onReply.accept(reply.getLocateReply()));
     }
 
-    /** For any request that may be repeated. {@code onReply} hears of no failure but an insert's stale stamp. */
+    /** For any request that may be repeated. {@code onReply} hears of no failure but those that turn an insert away. */
     public Locate(Scope scope, Key key, Message request, Consumer<Message> onReply) {
         super(scope);
         this.key = key;
@@ -108,7 +108,7 @@ public final class Locate extends Operation {
         }
         Failure failure = reply.getFailure();
         unrefused -= reply.hasFailure() && failure.getCode() != Failure.Code.IN_DOUBT ? 1 : 0;
-        if (!reply.hasFailure() || (request.hasInsert() && failure.getCode() == Failure.Code.STALE_STAMP)) {
+        if (!reply.hasFailure() || (request.hasInsert() && isTurnedAway(failure))) {
             failure.getHintsList().forEach(cluster.map::learn);
             end();
             cluster.outages.served(key);
@@ -137,6 +137,14 @@ public final class Locate extends Operation {
                 }
             }
         }
+    }
+
+    /** An insert waits in the server's queue, so one that was sent again until the timeout would leave its whole batch in doubt. */
+    private boolean isTurnedAway(Failure failure) {
+        return failure.getCode() == Failure.Code.STALE_STAMP
+                || (failure.getCode() == Failure.Code.OVERLOADED
+                        && !mayHaveTakenEffect()
+                        && nanosLeft() < cluster.map.failover().stallNanos());
     }
 
     private void giveUp(@Nullable Route route) {
