@@ -86,6 +86,14 @@ public sealed interface Event {
     /** One page of a feed. */
     record Changes(Subscription feed, Call call, List<Given> changes, String cursor, boolean more) implements Event {}
 
+    /** One event of a watch. The zone is the fence's number, or 0. */
+    record Crossing(String type, int zone, Given change) {
+        public static final Crossing READY = new Crossing("ready", 0, new Given("put", "/", 0, null));
+    }
+
+    /** One call of a watch. {@code ready} is when it said so, or 0. */
+    record Watched(WatchTerms watch, Call call, List<Crossing> events, long ready) implements Event {}
+
     /** Whom a search says that it contacted. */
     record Route(List<String> servers, List<Cells> covering, int chases) {}
 

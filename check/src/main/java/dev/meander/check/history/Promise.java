@@ -7,7 +7,8 @@ public enum Promise {
     MOVES(3, "Moves: at the old place or the new one, never both and never neither"),
     WHOLE(4, "Whole or nothing: through rebalancing and lost majorities"),
     LOCAL(5, "Local: only servers whose ranges meet the covering"),
-    FEED(6, "Feed: every change once and in order, or an error");
+    FEED(6, "Feed: every change once and in order, or an error"),
+    WATCH(7, "Watches and fences: no visit missed or made up, through every resumption");
 
     public final int number;
     public final String text;

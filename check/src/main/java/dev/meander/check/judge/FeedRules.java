@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the pages of one chain of cursors. */
@@ -62,7 +63,7 @@ final class FeedRules {
                 verdicts.violated(FEED, call.end(), "a feed's own cursor was refused: " + call.message());
             }
             if (call.outcome().equals(Event.CURSOR_EXPIRED)
-                    && !mayHaveExpired(pages.getFirst().call().start(), call)) {
+                    && !mayHaveExpired(history, pages.getFirst().call().start(), call)) {
                 verdicts.violated(FEED, call.end(), "with no recovery to explain it, " + call.message());
             }
         }
@@ -78,7 +79,7 @@ final class FeedRules {
         judgeDrops(opened, caughtUp);
     }
 
-    private boolean mayHaveExpired(long since, Call call) {
+    static boolean mayHaveExpired(History history, long since, Call call) {
         return history.all(Event.Recovery.class).stream()
                 .anyMatch(run -> run.start() <= call.end() && run.end() >= since);
     }
@@ -102,19 +103,27 @@ final class FeedRules {
 
     private boolean hasHappened(Given change, Life life, Call call) {
         Copy copy = change.copy();
+        return (copy == null || feed.metersOutside(copy.place()) <= RIM_METERS)
+                && sourcesOf(history, change, life, call).findAny().isPresent();
+    }
+
+    /** The states that explain the change. A put without its copy is a watch's leave. */
+    static Stream<State> sourcesOf(History history, Given change, Life life, Call call) {
+        Copy copy = change.copy();
         Predicate<State> fits = state ->
                 state.sent <= call.end() && (state.version == 0 || state.version == change.version() || state.setBack);
         if (copy != null) {
-            return feed.metersOutside(copy.place()) <= RIM_METERS
-                    && history.alike(copy).stream()
-                            .anyMatch(fits.and(state -> state.content != null
-                                    && state.content.fields().equals(copy.fields())));
+            return history.alike(copy).stream()
+                    .filter(fits.and(state ->
+                            state.content != null && state.content.fields().equals(copy.fields())));
         }
         return life.states.stream()
-                .anyMatch(
+                .filter(
                         change.op().equals("expire")
                                 ? state -> state.content != null && state.content.timer() != null
-                                : fits.and(state -> state.write != null && state.content == null));
+                                : fits.and(state -> state.write != null
+                                        && (state.content != null)
+                                                == change.op().equals("put")));
     }
 
     private void judgeGaps(Life life, Call opened, Call caughtUp) {
@@ -151,7 +160,7 @@ final class FeedRules {
     }
 
     /** Only into another write of its item that was under way at the same time. */
-    private static boolean mayBeFolded(Write write, Life life) {
+    static boolean mayBeFolded(Write write, Life life) {
         Call call = write.call();
         return !write.change().unfolded()
                 && !write.change().deletes()

@@ -3,6 +3,7 @@ package dev.meander.check.load;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Call;
+import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Count;
 import dev.meander.check.history.Event.Drop;
 import dev.meander.check.history.Event.Read;
@@ -14,6 +15,7 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.history.Subscription;
+import dev.meander.check.history.WatchTerms;
 import dev.meander.check.load.Door.Row;
 import dev.meander.check.load.Door.Rows;
 import dev.meander.check.load.Door.Saved;
@@ -24,6 +26,7 @@ import dev.meander.client.Outcome;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -185,8 +188,41 @@ public final class Clients implements AutoCloseable {
         return changes;
     }
 
-    void expectFeedsToCatchUp(boolean met) {
-        recorder.expect(Promise.FEED, "feeds that catch up at the end", met, "their calls kept failing");
+    Call watch(WatchTerms terms, @Nullable String cursor, RandomGenerator random, Door.Listener listener) {
+        Door door = random.nextBoolean() ? eitherDoor(random) : anyDoor(random);
+        long start = recorder.now();
+        List<Event.Crossing> events = new ArrayList<>();
+        AtomicLong ready = new AtomicLong();
+        MeanderException failure = null;
+        try {
+            door.watch(terms, cursor, (event, next) -> {
+                if (Event.Crossing.READY.equals(event)) {
+                    ready.set(recorder.now());
+                } else if (event != null) {
+                    events.add(event);
+                }
+                return listener.told(event, next);
+            });
+        } catch (MeanderException e) {
+            failure = e;
+        }
+        Call call = ended(Role.LOAD, door, start, false, failure);
+        recorder.add(new Event.Watched(terms, call, events, ready.get()));
+        return call;
+    }
+
+    /** For what a watch has shown, which must pass for a search from that time until now. */
+    void recordAsRead(Query query, long start, Collection<Copy> shown) {
+        int[] copies = shown.stream().mapToInt(recorder::number).toArray();
+        recorder.add(new Read(query, ended(Role.LOAD, patient, start, false, null), copies, 1, 0, null));
+    }
+
+    long now() {
+        return recorder.now();
+    }
+
+    void expectToCatchUp(Promise promise, String callers, boolean met) {
+        recorder.expect(promise, callers + " that catch up at the end", met, "their calls kept failing");
     }
 
     /** For calls so rare that HTTP needs half of them. */

@@ -2,10 +2,12 @@ package dev.meander.check.load;
 
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Crossing;
 import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Subscription;
+import dev.meander.check.history.WatchTerms;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,11 @@ interface Door extends AutoCloseable {
 
     record Page(List<Given> changes, String cursor, boolean more) {}
 
+    interface Listener {
+        /** Without an event, only the cursor is new. Returns whether to go on. */
+        boolean told(@Nullable Crossing event, String cursor);
+    }
+
     Saved write(Change change);
 
     Rows read(Query query);
@@ -31,6 +38,8 @@ interface Door extends AutoCloseable {
     long count(Query query);
 
     Page changes(Subscription feed, @Nullable String cursor, int limit, Duration wait);
+
+    void watch(WatchTerms terms, @Nullable String cursor, Listener listener);
 
     /** How many items each layer has. */
     Map<String, Long> layers();

@@ -2,6 +2,7 @@ package dev.meander.check.load;
 
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Changes;
+import dev.meander.check.history.Promise;
 import dev.meander.check.history.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +18,18 @@ final class Followers {
 
     private final Clients clients;
     private final World world;
+    private final Onlookers onlookers;
     private final AtomicLong ids = new AtomicLong();
     private final List<Follower> all = new ArrayList<>();
 
     Followers(Clients clients, World world) {
         this.clients = clients;
         this.world = world;
+        this.onlookers = new Onlookers(clients, world);
     }
 
     void start(Crew crew) {
+        onlookers.start(crew);
         List<String> everything = world.alone() ? List.of() : world.layers();
         hire(crew, 10, 0, id -> new Subscription(id, everything, null, 0, 0, 1, false));
         // This one lags, and so reads from the disks, and from servers that its ranges have left.
@@ -41,7 +45,10 @@ final class Followers {
     /** Once the crew has stopped. */
     void catchUp() {
         RandomGenerator random = new SplittableRandom(0);
-        clients.expectFeedsToCatchUp(
+        clients.expectToCatchUp(Promise.WATCH, "watches", onlookers.catchUp(random));
+        clients.expectToCatchUp(
+                Promise.FEED,
+                "feeds",
                 all.stream().allMatch(follower -> Tasks.eventually(() -> follower.catchUp(random))));
     }
 

@@ -1,10 +1,12 @@
 package dev.meander.check.load;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.UrlEscapers;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Crossing;
 import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
@@ -13,22 +15,28 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
+import dev.meander.check.history.WatchTerms;
 import dev.meander.check.history.Where;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -113,14 +121,11 @@ final class HttpDoor implements Door {
         Polygon polygon = query.polygon();
         return polygon == null
                 ? send("GET", target("/v1/near", parameters), null)
-                : send(
-                        "POST",
-                        target("/v1/within", parameters),
-                        Map.of(
-                                "type",
-                                "Polygon",
-                                "coordinates",
-                                polygon.closed(place -> List.of(place.lon(), place.lat()))));
+                : send("POST", target("/v1/within", parameters), geometry(polygon));
+    }
+
+    private static Map<String, Object> geometry(Polygon polygon) {
+        return Map.of("type", "Polygon", "coordinates", polygon.closed(place -> List.of(place.lon(), place.lat())));
     }
 
     @Override
@@ -162,6 +167,78 @@ final class HttpDoor implements Door {
                 page.required("changes").valueStream().map(HttpDoor::given).toList(),
                 page.required("cursor").asString(),
                 page.required("more").asBoolean());
+    }
+
+    @Override
+    public void watch(WatchTerms terms, @Nullable String cursor, Listener listener) {
+        HttpResponse<Stream<String>> response = send(
+                watchRequest(terms).header("Last-Event-ID", Objects.requireNonNullElse(cursor, "")),
+                BodyHandlers.ofLines());
+        try (Stream<String> body = response.body()) {
+            Iterator<String> lines = body.iterator();
+            if (response.statusCode() != 200) {
+                throwAnyError(JSON.readTree(lines.next()));
+            }
+            for (boolean more = true; more; ) {
+                Map<String, String> fields = new HashMap<>();
+                for (String line = lines.next(); !line.isEmpty(); line = lines.next()) {
+                    fields.put(line.substring(0, line.indexOf(':')), line.substring(line.indexOf(':') + 2));
+                }
+                JsonNode data = JSON.readTree(fields.getOrDefault("data", "{}"));
+                throwAnyError(data);
+                String type = fields.get("event");
+                more = listener.told(
+                        type == null ? null : crossing(type, data), Objects.requireNonNull(fields.get("id")));
+            }
+        } catch (UncheckedIOException e) {
+            throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway broke off: " + e);
+        }
+    }
+
+    private HttpRequest.Builder watchRequest(WatchTerms terms) {
+        Query search = terms.search();
+        if (terms.fences().isEmpty()) {
+            String path = target("/v1/watch", scope(search));
+            return search.polygon() == null
+                    ? request("GET", path, null)
+                    : request("POST", path, geometry(search.polygon()));
+        }
+        List<Map<String, Object>> features = new ArrayList<>();
+        for (Query shape : terms.fences()) {
+            Map<String, Object> geometry = shape.polygon() != null
+                    ? geometry(shape.polygon())
+                    : Map.of(
+                            "type",
+                            "Point",
+                            "coordinates",
+                            List.of(shape.centre().lon(), shape.centre().lat()));
+            features.add(Map.of(
+                    "type",
+                    "Feature",
+                    "id",
+                    features.size(),
+                    "geometry",
+                    geometry,
+                    "properties",
+                    Map.of("radius_m", shape.radius())));
+        }
+        return request(
+                "POST",
+                target("/v1/fences", Lists.transform(search.layers(), layer -> "layer=" + layer)),
+                Map.of("type", "FeatureCollection", "features", features));
+    }
+
+    private static Crossing crossing(String type, JsonNode data) {
+        if (type.equals("ready")) {
+            return Crossing.READY;
+        }
+        String item =
+                data.required("layer").asString() + "/" + data.required("id").asString();
+        Copy copy = type.equals("leave") ? null : row(data).copy();
+        return new Crossing(
+                type,
+                data.path("fence").asInt(0),
+                new Given(data.path("op").asString("put"), item, version(data), copy));
     }
 
     private static Given given(JsonNode change) {
@@ -262,28 +339,40 @@ final class HttpDoor implements Door {
     }
 
     private JsonNode send(String method, String path, @Nullable Object body) {
-        HttpRequest request = HttpRequest.newBuilder(gateway.resolve(path))
+        JsonNode reply = JSON.readTree(
+                send(request(method, path, body), BodyHandlers.ofByteArray()).body());
+        throwAnyError(reply);
+        return reply;
+    }
+
+    private HttpRequest.Builder request(String method, String path, @Nullable Object body) {
+        return HttpRequest.newBuilder(gateway.resolve(path))
                 .timeout(TIMEOUT)
                 .method(
                         method,
-                        body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(JSON.writeValueAsString(body)))
-                .build();
-        JsonNode reply;
+                        body == null
+                                ? BodyPublishers.noBody()
+                                : BodyPublishers.ofString(JSON.writeValueAsString(body)));
+    }
+
+    private <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> reader) {
         try {
-            reply = JSON.readTree(http.send(request, BodyHandlers.ofByteArray()).body());
+            return http.send(request.build(), reader);
         } catch (IOException e) {
             throw new MeanderException(ErrorCode.OUTCOME_UNKNOWN, "no whole reply from the gateway: " + e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new MeanderException(ErrorCode.OUTCOME_UNKNOWN, "interrupted");
         }
+    }
+
+    private static void throwAnyError(JsonNode reply) {
         JsonNode error = reply.get("error");
         if (error != null) {
             throw new MeanderException(
                     ErrorCode.valueOf(error.required("code").asString().toUpperCase(Locale.ROOT)),
                     error.required("message").asString());
         }
-        return reply;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
 import dev.meander.check.history.Event.Copy;
+import dev.meander.check.history.Event.Crossing;
 import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
 import dev.meander.check.history.Place;
@@ -14,17 +15,21 @@ import dev.meander.check.history.Query;
 import dev.meander.check.history.Query.Kind;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.Values;
+import dev.meander.check.history.WatchTerms;
 import dev.meander.check.history.Where;
 import dev.meander.client.Answer;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Explain;
 import dev.meander.client.Feed;
+import dev.meander.client.Fences;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Search;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchEvent;
 import dev.meander.client.Write;
 import dev.meander.geo.Position;
 import java.time.Duration;
@@ -84,6 +89,41 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
         ChangePage page = client.changes(
                 feed.slice(terms.slice(), terms.slices()).limit(limit).waitUpTo(wait));
         return new Page(page.changes().stream().map(JavaDoor::given).toList(), page.cursor(), page.more());
+    }
+
+    @Override
+    public void watch(WatchTerms terms, @Nullable String cursor, Listener listener) {
+        Watch watch = terms.fences().isEmpty()
+                ? Watch.of(search(terms.search()))
+                : Watch.of(fences(terms.fences()), terms.search().layers());
+        client.watch(
+                cursor == null ? watch : watch.after(cursor),
+                page -> page.events().stream().allMatch(event -> listener.told(crossing(event), event.cursor()))
+                        && listener.told(null, page.cursor()));
+    }
+
+    private static Fences fences(List<Query> shapes) {
+        Fences.Builder fences = Fences.builder();
+        for (int i = 0; i < shapes.size(); i++) {
+            Query shape = shapes.get(i);
+            if (shape.polygon() == null) {
+                fences.circle("" + i, shape.centre().lat(), shape.centre().lon(), shape.radius());
+            } else {
+                fences.polygons(
+                        "" + i, List.of(shape.polygon().closed(place -> new Position(place.lat(), place.lon()))));
+            }
+        }
+        return fences.build();
+    }
+
+    private static Crossing crossing(WatchEvent event) {
+        Copy copy = event.item() == null ? null : row(event.item(), 0).copy();
+        return event.type() == WatchEvent.Type.READY
+                ? Crossing.READY
+                : new Crossing(
+                        event.type().label(),
+                        event.fence() == null ? 0 : Integer.parseInt(event.fence()),
+                        new Given(event.cause().label(), event.layer() + "/" + event.id(), event.version(), copy));
     }
 
     private static Given given(ItemChange change) {
