@@ -205,6 +205,22 @@ class PolygonTest {
         }
     }
 
+    @Test
+    void anOutlineMayHaveManyVerticesButNotManyHolesOrCrowdedEdges() {
+        SplittableRandom random = new SplittableRandom(2);
+        List<double[]> outline = star(random, 0.1, 0.1001, Polygon.MAX_VERTICES - 3);
+        Polygon polygon = of(lift(new double[2], outline), ring(1, 1, 1, 2, 2, 2));
+        for (double[] point : star(random, 0.09995, 0.10015, 997)) {
+            Position at = lift(new double[2], List.of(point)).get(0);
+            assertThat(polygon.contains(at.lat(), at.lon())).isEqualTo(isOdd(outline, point));
+        }
+
+        refused("run close together", lift(new double[2], star(random, 1e-6, 0.1, 30_000)));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Polygon(List.of(Collections.nCopies(702, SQUARE))))
+                .withMessageContaining("700 holes");
+    }
+
     @SafeVarargs
     private static void refused(String cause, List<Position>... rings) {
         assertThatIllegalArgumentException().isThrownBy(() -> of(rings)).withMessageContaining(cause);

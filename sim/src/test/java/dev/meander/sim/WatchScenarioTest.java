@@ -95,6 +95,22 @@ class WatchScenarioTest {
     }
 
     @Test
+    void whatIsPutDuringALongFirstSearchEntersOnce() {
+        Stage stage = threeRanges(10, 3);
+        stage.populate(400);
+        stage.cluster.network.lag(stage.client.computer, 2 * MILLIS);
+        Watcher watcher = live(stage, AROUND_PARIS);
+
+        for (int number = 400; number < 500; number++) {
+            stage.client.write(List.of(Edit.put(bike(number), stage.town.place())), _ -> {});
+            stage.world.runFor(MILLIS);
+        }
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(watcher.given.events).hasSize(500);
+    }
+
+    @Test
     void manyWatchesShareTheirRounds() {
         Stage stage = threeRanges(3, 3);
         List<Watcher> watchers = IntStream.range(0, 300)
