@@ -42,6 +42,14 @@ public final class StepService {
     /** Between the entries of a range whose steps have rested for much longer anyway. All such ranges log together. */
     private static final long CROWD_PERIOD_MICROS = 8000;
 
+    /**
+     * A refusal that names no leader sends every home that writes here asking round the replicas. So steps wait for up to
+     * this long to be told of one, which is enough for a handover or a split.
+     */
+    private static final long LEADER_WAIT_NANOS = 100_000_000;
+
+    private static final long LEADER_POLL_NANOS = 4_000_000;
+
     /** The calls that will share an entry. */
     private static final class Gathering {
         final List<StepCall> calls = new ArrayList<>(4);
@@ -90,7 +98,7 @@ public final class StepService {
         long range = request.getRange();
         StepCall call = new StepCall(request, reply);
         if (request.getStepsCount() == 0) {
-            take(range, List.of(call));
+            take(range, List.of(call), services.loop().nanos());
             return;
         }
         replicas.rollback.hear(request.getDisksList());
@@ -115,7 +123,7 @@ public final class StepService {
         Runnable propose = () -> replicas.batcher.addGathered(() -> {
             passed(ServerStage.GROUND_QUEUE, began);
             byRange.remove(range, gathering);
-            take(range, gathering.calls);
+            take(range, gathering.calls, began + LEADER_WAIT_NANOS);
         });
         Replica replica = replicas.get(range);
         if (replica != null && replicas.loadEstimator.restNanos(replica) > 3 * 1000 * CROWD_PERIOD_MICROS) {
@@ -132,7 +140,7 @@ public final class StepService {
         services.counters().stages.record(stage, services.loop().nanos() - beganNanos);
     }
 
-    private void take(long range, List<StepCall> calls) {
+    private void take(long range, List<StepCall> calls, long waitEndNanos) {
         Replica replica = replicas.get(range);
         if (replica == null || replica.kind() != RangeKind.GROUND) {
             calls.forEach(call -> StepCall.refuse(
@@ -140,8 +148,11 @@ public final class StepService {
             return;
         }
         Leadership leader = replica.leadership().orElse(null);
-        Runnable again = () -> replicas.beforeFlush(() -> take(range, calls));
+        Runnable again = () -> replicas.beforeFlush(() -> take(range, calls, waitEndNanos));
         if (leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again))) {
+            return;
+        }
+        if (awaitLeader(replica, calls, waitEndNanos)) {
             return;
         }
         if (leader == null) {
@@ -150,13 +161,23 @@ public final class StepService {
         }
         Failure obstacle = leader.obstacle();
         if (obstacle == null) {
-            log(replica, leader, calls);
+            log(replica, leader, calls, waitEndNanos);
         } else {
             StepCall.refuse(calls, obstacle);
         }
     }
 
-    private void log(Replica replica, Leadership leader, List<StepCall> calls) {
+    /** True if the range is between leaders, and the calls will be taken again soon. */
+    private boolean awaitLeader(Replica replica, List<StepCall> calls, long waitEndNanos) {
+        boolean waits = (replica.raft().leader() == 0 || replica.raft().transferring())
+                && services.loop().nanos() < waitEndNanos;
+        if (waits) {
+            services.loop().schedule(LEADER_POLL_NANOS, () -> replicas.beforeFlush(() -> take(replica.id(), calls, waitEndNanos)));
+        }
+        return waits;
+    }
+
+    private void log(Replica replica, Leadership leader, List<StepCall> calls, long waitEndNanos) {
         StepRequest.Builder all = StepRequest.newBuilder();
         for (StepCall call : calls) {
             all.addAllSteps(call.request().getStepsList());
@@ -172,7 +193,7 @@ public final class StepService {
             return;
         }
         all.setKeepDeparted(true);
-        Entry entry = new Entry(replica, calls);
+        Entry entry = new Entry(replica, calls, waitEndNanos);
         if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
             entry.lost();
         }
@@ -233,9 +254,11 @@ public final class StepService {
         private final Replica replica;
         private final List<StepCall> calls;
         private final long proposedNanos = services.loop().nanos();
+        private final long waitEndNanos;
         private long heldBytes;
 
-        Entry(Replica replica, List<StepCall> calls) {
+        Entry(Replica replica, List<StepCall> calls, long waitEndNanos) {
+this.waitEndNanos = waitEndNanos;
             this.replica = replica;
             this.calls = calls;
         }
@@ -271,7 +294,8 @@ public final class StepService {
 
         void lost() {
             forwardedBytes -= heldBytes;
-            StepCall.refuse(calls, replica.notLeader());
+            if (!awaitLeader(replica, calls, waitEndNanos)) {
+            StepCall.refuse(calls, replica.notLeader());}
         }
     }
 }
