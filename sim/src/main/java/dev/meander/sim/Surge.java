@@ -64,6 +64,9 @@ final class Surge {
     private static final double UNMADE_LOOP = 0.21;
     private static final double UNMADE_TUNNEL = 0.43;
 
+    /** As many as 400 servers have. Each then searches the crowd too seldom to know how its servers are doing. */
+    private static final int MANY_CLIENTS = 200;
+
     private static final double WALK_DEGREES_PER_SECOND = 1e-4;
     private static final byte[] VALUE = new byte[130];
 
@@ -232,7 +235,7 @@ final class Surge {
         boolean oneCore = twists.contains("one-core");
         cluster.equip(machine -> machine.computer.hasQueryThread = !oneCore);
         cluster.startServers(servers);
-        for (int i = 0; i < servers; i += 2) {
+        for (int i = 0; i < (twists.contains("sparse") ? MANY_CLIENTS : Math.ceilDiv(servers, 2)); i++) {
             cluster.addClient(options -> options);
         }
         world.runFor(20 * SECONDS);

@@ -16,6 +16,9 @@ final class FailureDetector {
     private static final long FRESH_NANOS = 1_500_000_000;
 
     private static final long MIN_PING_GAP_NANOS = 5_000_000;
+    private static final int READS_PER_PING = 4;
+    /** A read looks at a server once for each of its ranges, all within this time. */
+    private static final long ONE_READ_NANOS = 100_000;
 
     private long heardNanos = NEVER;
     /** Its last call failed in transit, and nothing has been heard since. */
@@ -28,10 +31,10 @@ final class FailureDetector {
 
     private long pingedNanos = NEVER;
     private boolean pinging;
-    /** The delay that was expected at the last ping. */
-    private long lastExpectedNanos;
-    /** Grows while pings find the server no quicker. Those of all clients together could keep its network full. */
-    private long backoffNanos;
+    /** How often a ping has been wanted since it was last heard, and when that last counted. */
+    private int wanted;
+
+    private long wantedNanos = NEVER;
 
     FailureDetector(boolean down) {
         failed = down;
@@ -55,6 +58,7 @@ final class FailureDetector {
     /** A reply has come, or some bytes of one. */
     void heard(long atNanos) {
         failed = false;
+        wanted = 0;
         heardNanos = Math.max(heardNanos, atNanos);
     }
 
@@ -88,19 +92,20 @@ final class FailureDetector {
         return now - heardNanos < FRESH_NANOS;
     }
 
-    /** If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. */
+    /**
+     * If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. One that is only
+     * slow is pinged once several reads in a row have passed it over, so that it has less to do than if it were in use.
+     */
     boolean startsPing(long expectedNanos, long now) {
-        long gap = failed
-                ? STALLED_NANOS / 2
-                : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos + backoffNanos));
-        if (pinging || now - pingedNanos < gap) {
+        if (now - wantedNanos > ONE_READ_NANOS) {
+            wantedNanos = now;
+            wanted++;
+        }
+        boolean onlySlow = expectedNanos > 0 && !failed && isFresh(now) && silenceNanos(now) <= STALLED_NANOS;
+        long gap = failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
+        if (pinging || now - pingedNanos < gap || (onlySlow && (owed > 0 || wanted < READS_PER_PING))) {
             return false;
         }
-        long since = now - pingedNanos;
-        boolean again = since < 2 * STALLED_NANOS;
-        backoffNanos =
-                !again ? 0 : expectedNanos > lastExpectedNanos ? Math.min(STALLED_NANOS, 3 * since) : backoffNanos / 2;
-        lastExpectedNanos = expectedNanos;
         pinging = true;
         pingedNanos = now;
         return true;
