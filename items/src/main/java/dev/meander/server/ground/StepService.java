@@ -39,9 +39,6 @@ public final class StepService {
     /** An entry takes no more calls once it has this much. */
     private static final int FULL_BYTES = 256 << 10;
 
-    /** Between the entries of a range whose steps have rested for much longer anyway. All such ranges log together. */
-    private static final long CROWD_PERIOD_MICROS = 8000;
-
     /**
      * A refusal that names no leader sends every home that writes here asking round the replicas. So steps wait for up to
      * this long to be told of one, which is enough for a handover or a split.
@@ -126,10 +123,10 @@ public final class StepService {
             take(range, gathering.calls, began + LEADER_WAIT_NANOS);
         });
         Replica replica = replicas.get(range);
-        if (replica != null && replicas.loadEstimator.restNanos(replica) > 3 * 1000 * CROWD_PERIOD_MICROS) {
-            long waitMicros =
-                    CROWD_PERIOD_MICROS - Math.floorMod(services.clock().now(), CROWD_PERIOD_MICROS);
-            services.loop().schedule(1000 * waitMicros, propose);
+        long waitNanos =
+                replica == null ? 0 : replicas.loadEstimator.entryWaitNanos(replicas.loadEstimator.restNanos(replica));
+        if (waitNanos > 0) {
+            services.loop().schedule(waitNanos, propose);
         } else {
             propose.run();
         }
@@ -172,7 +169,10 @@ public final class StepService {
         boolean waits = (replica.raft().leader() == 0 || replica.raft().transferring())
                 && services.loop().nanos() < waitEndNanos;
         if (waits) {
-            services.loop().schedule(LEADER_POLL_NANOS, () -> replicas.beforeFlush(() -> take(replica.id(), calls, waitEndNanos)));
+            services.loop()
+                    .schedule(
+                            LEADER_POLL_NANOS,
+                            () -> replicas.beforeFlush(() -> take(replica.id(), calls, waitEndNanos)));
         }
         return waits;
     }
@@ -258,7 +258,7 @@ public final class StepService {
         private long heldBytes;
 
         Entry(Replica replica, List<StepCall> calls, long waitEndNanos) {
-this.waitEndNanos = waitEndNanos;
+            this.waitEndNanos = waitEndNanos;
             this.replica = replica;
             this.calls = calls;
         }
@@ -295,7 +295,8 @@ this.waitEndNanos = waitEndNanos;
         void lost() {
             forwardedBytes -= heldBytes;
             if (!awaitLeader(replica, calls, waitEndNanos)) {
-            StepCall.refuse(calls, replica.notLeader());}
+                StepCall.refuse(calls, replica.notLeader());
+            }
         }
     }
 }

@@ -57,6 +57,10 @@ public final class LoadEstimator {
 
     /** Under the wait at which homes take a range to be late. */
     private static final long MAX_REST_NANOS = 150_000_000;
+    /** Entries that are more frequent than this gather too little to be worth a wait. */
+    private static final long LEAST_ENTRY_PERIOD_MILLIS = 8;
+
+    private static final int ENTRIES_PER_REST = 3;
 
     private final Services services;
     private final ReplicaTable table;
@@ -164,6 +168,22 @@ public final class LoadEstimator {
         return traffic(replica).writes() * (double) roundTrip > 1e9 && !residency.isImporting()
                 ? Math.clamp(senders * roundTrip, 0, MAX_REST_NANOS)
                 : 0;
+    }
+
+    /** A combiner's network is as free as this server's, so calls to it need not rest as long as a full leader asks. */
+    public long restBeforeCombinerNanos(long restNanos) {
+        return Math.min(restNanos, GROUPS * peers.roundTripNanos());
+    }
+
+    /**
+     * For how long an entry should wait, if its writes rest for much longer anyway. Periods double on the clock that all
+     * servers share, so that their entries share packets and syncs.
+     */
+    public long entryWaitNanos(long restNanos) {
+        long millis = Long.highestOneBit(restNanos / ENTRIES_PER_REST / 1_000_000);
+        return millis < LEAST_ENTRY_PERIOD_MILLIS
+                ? 0
+                : 1000 * (1000 * millis - Math.floorMod(services.clock().now(), 1000 * millis));
     }
 
     /** With fewer servers, one longer rest is quicker than a rest at the home and another at its group's sender. */

@@ -102,7 +102,8 @@ final class FailureDetector {
             wanted++;
         }
         boolean onlySlow = expectedNanos > 0 && !failed && isFresh(now) && silenceNanos(now) <= STALLED_NANOS;
-        long gap = failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
+        long gap =
+                failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
         if (pinging || now - pingedNanos < gap || (onlySlow && (owed > 0 || wanted < READS_PER_PING))) {
             return false;
         }

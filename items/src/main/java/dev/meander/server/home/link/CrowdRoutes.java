@@ -14,6 +14,7 @@ import dev.meander.server.range.LoadEstimator;
 import dev.meander.server.range.Replicas;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
+import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
@@ -35,6 +36,7 @@ final class CrowdRoutes {
     /** By keys, so that the pieces of a range inherit it. */
     private final RangeMap<Key, Rest> rests = TreeRangeMap.create();
 
+    private final Map<Range<Key>, Rest> restsBySpan = rests.asMapOfRanges();
     private long group;
 
     CrowdRoutes(Services services, Replicas replicas) {
@@ -44,7 +46,7 @@ final class CrowdRoutes {
 
     void asked(RangeDescriptor range, long restNanos, long nowNanos) {
         if (restNanos > 0) {
-            if (rests.asMapOfRanges().isEmpty()) {
+            if (isEmpty()) {
                 findGroup();
             }
             Span span = Wire.span(range);
@@ -52,10 +54,18 @@ final class CrowdRoutes {
         }
     }
 
+    boolean isEmpty() {
+        return restsBySpan.isEmpty();
+    }
+
     /** For how long steps for this key are to be gathered. */
     long restNanos(Key key) {
-        Rest rest = rests.get(key);
+        Rest rest = isEmpty() ? null : rests.get(key);
         return rest == null ? 0 : rest.nanos;
+    }
+
+    long restBeforeCombinerNanos(long restNanos) {
+        return replicas.loadEstimator.restBeforeCombinerNanos(restNanos);
     }
 
     /** The server that is to pass on calls for this leader of a crowd's range, or the leader itself. */
@@ -79,8 +89,8 @@ final class CrowdRoutes {
     }
 
     void tick(long nowNanos) {
-        rests.asMapOfRanges().values().removeIf(rest -> nowNanos - rest.askedNanos > LASTS_NANOS);
-        if (!rests.asMapOfRanges().isEmpty()) {
+        restsBySpan.values().removeIf(rest -> nowNanos - rest.askedNanos > LASTS_NANOS);
+        if (!isEmpty()) {
             findGroup();
         }
     }

@@ -171,6 +171,11 @@ public final class GroundCaller {
         forwarding.send(new Step(key, change, sender, services.loop().nanos()));
     }
 
+    /** For how long a home may let a write to this cell wait for an entry. Its steps will wait longer if a crowd is there. */
+    public long entryWaitNanos(ItemName name, long cell) {
+        return crowds.isEmpty() ? 0 : replicas.loadEstimator.entryWaitNanos(crowds.restNanos(name.groundKey(cell)));
+    }
+
     boolean isCatchingUp() {
         return replicas.loadEstimator.isCatchingUp();
     }

@@ -258,7 +258,7 @@ final class GroundTarget implements GroundLink.Waiter {
                 : caller.crowds.firstHop(leader.node(), hint.getRange().getMembers(), this::isPrompt);
         GroundLink link = link(hop);
         if (link != null && restNanos > 0 && !rested) {
-            link.rest(this, restNanos);
+            link.rest(this, hop == leader.node() ? restNanos : caller.crowds.restBeforeCombinerNanos(restNanos));
             return;
         }
         int sent = 0;

@@ -10,6 +10,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.Insertion;
@@ -52,6 +53,7 @@ final class HomeLog {
 
     private long proposedNanos;
     private boolean flushDue;
+    private boolean flushScheduled;
 
     HomeLog(HomeLeader home, Leadership leadership) {
         this.home = home;
@@ -97,7 +99,8 @@ final class HomeLog {
         if (toLogBytes > MAX_BATCH_BYTES) {
             flush();
         } else {
-            flushSoon();
+            flushWithin(
+                    itemWrite.cell == HomeRow.NOWHERE ? 0 : home.ground.entryWaitNanos(itemWrite.name, itemWrite.cell));
         }
     }
 
@@ -162,6 +165,20 @@ final class HomeLog {
         if (!flushDue) {
             flushDue = true;
             home.replicas.batcher.add(this::flush);
+        }
+    }
+
+    private void flushWithin(long nanos) {
+        if (nanos == 0) {
+            flushSoon();
+        } else if (!flushScheduled) {
+            flushScheduled = true;
+            home.services.loop().schedule(nanos, () -> {
+                flushScheduled = false;
+                if (!toLog.isEmpty()) {
+                    flushSoon();
+                }
+            });
         }
     }
 
