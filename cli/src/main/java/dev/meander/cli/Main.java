@@ -25,6 +25,7 @@ import java.security.Security;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -100,7 +101,7 @@ public final class Main {
             }
         }
         Main main = new Main(terminal);
-        CommandLine line = new CommandLine(main)
+        CommandLine line = main.commandLineFor(args)
                 // An id or a value may begin with @, and one that begins with -h or -l must not pass for that option.
                 .setExpandAtFiles(false)
                 .setPosixClusteredShortOptionsAllowed(false)
@@ -129,6 +130,18 @@ public final class Main {
         } catch (UncheckedIOException e) {
             return status == Exit.OK ? main.failed(e, line.getParseResult()) : status;
         }
+    }
+
+    /** Describing every command takes longer than most take to run, so one that is named comes alone. */
+    private CommandLine commandLineFor(String[] args) {
+        Command root = Main.class.getAnnotation(Command.class);
+        for (Class<?> command : root.subcommands()) {
+            if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
+                return new CommandLine(CommandSpec.wrapWithoutInspection(this).name(root.name()))
+                        .addSubcommand(command);
+            }
+        }
+        return new CommandLine(this);
     }
 
     /** Java's own reading would take 30d for 30. */
