@@ -121,15 +121,24 @@ final class HomePage {
     }
 
     /** Gives the name and place, without receipts, of each item from this key on that is newer than the version. */
-    void list(long from, long since, BiConsumer<byte[], HomeRow> action) {
+    void list(long from, long since, List<byte[]> prefixes, BiConsumer<byte[], HomeRow> action) {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {
-            if (exists(at) && rows.version(at) > since) {
+            if (exists(at) && rows.version(at) > since && (prefixes.isEmpty() || isOfAny(at, prefixes))) {
                 byte[] name = rows.name(at);
                 if (keyOf(name) >= from) {
                     action.accept(name, new HomeRow(rows.cell(at), rows.version(at), List.of()));
                 }
             }
         }
+    }
+
+    private boolean isOfAny(int at, List<byte[]> prefixes) {
+        for (int i = 0; i < prefixes.size(); i++) {
+            if (rows.isOfLayer(at, prefixes.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** No row has an earlier deadline. */

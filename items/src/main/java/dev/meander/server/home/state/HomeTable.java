@@ -113,8 +113,13 @@ public final class HomeTable {
 
     /** Lists the items newer than a version, from this key to the end of its page, without their receipts, and returns the key after that. */
     public long list(long from, long since, BiConsumer<byte[], HomeRow> action) {
+        return list(from, since, List.of(), action);
+    }
+
+    /** Only those of the layers with these prefixes, if any are given. */
+    public long list(long from, long since, List<byte[]> prefixes, BiConsumer<byte[], HomeRow> action) {
         HomePage page = directory[slot(from)];
-        page.list(from, since, action);
+        page.list(from, since, prefixes, action);
         return endOf(page, from);
     }
 

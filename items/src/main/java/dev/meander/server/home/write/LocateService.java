@@ -47,6 +47,9 @@ public final class LocateService {
     /** Of rows for one page, however many of them a drop has deleted. */
     private static final int MAX_READ = 4 * PAGE_ITEMS;
 
+    /** Comparing a row with so many layers costs less than copying its name out. */
+    private static final int FEW_LAYERS = 16;
+
     /** What it costs to pass over a page of rows that are all too old to be listed. */
     private static final int SKIPPED_PAGE_ROWS = 50;
 
@@ -298,6 +301,9 @@ public final class LocateService {
     private static void list(HomeState state, long from, LocateRequest request, long end, LocateReply.Builder reply) {
         ItemName last = ItemName.of(request.getAfter());
         Set<String> layers = Set.copyOf(request.getOnlyLayersList());
+        List<byte[]> prefixes = layers.size() > FEW_LAYERS
+                ? List.of()
+                : layers.stream().map(LayerNames::prefix).toList();
         long next = from;
         // Items on their way carry their values, so those end a page early.
         for (int read = 0;
@@ -308,7 +314,11 @@ public final class LocateService {
                         && !reply.hasNext(); ) {
             List<Listed> some = new ArrayList<>();
             next = state.table()
-                    .list(next, request.getSince(), (name, row) -> some.add(new Listed(new ItemName(name), row)));
+                    .list(
+                            next,
+                            request.getSince(),
+                            prefixes,
+                            (name, row) -> some.add(new Listed(new ItemName(name), row)));
             read += Math.max(some.size(), SKIPPED_PAGE_ROWS);
             some.removeIf(listed -> (!layers.isEmpty() && !layers.contains(listed.name.layer()))
                     || listed.name.homeKey().cell() >= end
