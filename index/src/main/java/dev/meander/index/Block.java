@@ -6,7 +6,6 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,24 +98,21 @@ final class Block extends Columns {
     }
 
     boolean hasRoom(byte[] row) {
-        return hasRoom(size, bytes(), allIdBytes(), row);
+        return canHold(size + 1, bytes() + row.length - Rows.HEADER_BYTES, allIdBytes() + Rows.idBytes(row, 0));
     }
 
-    static boolean hasRoom(int size, long bytes, int idBytes, byte[] row) {
-        return size < MAX_ROWS
-                && mostBytes(size + 1, bytes + row.length - Rows.HEADER_BYTES) <= MAX_BYTES
-                && idBytes + Rows.idBytes(row, 0) <= MAX_ID_BYTES;
+    /** Any one row fits, whatever this says. */
+    static boolean canHold(int rows, long bytes, int idBytes) {
+        return rows <= MAX_ROWS && mostBytes(rows, bytes) <= MAX_BYTES && idBytes <= MAX_ID_BYTES;
     }
 
-    @Override
-    void setRows(long[] cells, List<byte[]> rows, int idBytes) {
-        super.setRows(cells, rows, idBytes);
-        for (int at = 0; at < size; at++) {
-            byte[] row = rows.get(at);
-            attributes = AttributeColumn.insert(attributes, at, at, row, Rows.attributesAt(row), row.length);
-            markRepeat(at);
-        }
+    void setRows(Unpacked rows, byte[] values, int valueBytes, byte @Nullable [] attributeColumn) {
+        setRows(rows, values, valueBytes);
+        attributes = attributeColumn;
         sketch = Sketches.of(attributes, size);
+        for (int row = 1; row < size; row++) {
+            markRepeat(row);
+        }
     }
 
     void insert(int at, long cell, byte[] row) {

@@ -1,14 +1,11 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes an index of rows that come in key order. It gives the blocks that puts would, but packs each only once. */
 public final class BulkLoader {
@@ -16,18 +13,23 @@ public final class BulkLoader {
     private static final int LEAST_TREE_BYTES = 900;
 
     private final Map<String, Tail> tails = new LinkedHashMap<>();
+
+    /** By a few bytes of the layer's name, so that most rows need no string. */
+    private final Tail[] recent = new Tail[32];
+
     private long memoryBytes;
 
-    /** Takes the bytes of an {@link ItemName}. The row must not be changed afterwards. */
-    public void add(long cell, byte[] name, byte[] row) {
-        String layer = new String(name, 1, name[0] & 0xFF, UTF_8);
-        Tail tail = tails.get(layer);
-        if (tail == null) {
-            tail = new Tail(new Layer(layer, NameHash.forLayerOf(new ItemName(name))));
-            tails.put(layer, tail);
-            memoryBytes += LEAST_TREE_BYTES;
+    /** Copies a stored row, which is of the {@link ItemName} whose bytes start at {@code nameAt}. */
+    public void add(long cell, byte[] name, int nameAt, byte[] row, int rowAt, int end) {
+        int idAt = nameAt + 1 + (name[nameAt] & 0xFF);
+        int slot = (name[nameAt] + 3 * name[nameAt + 1] + name[idAt - 1]) & (recent.length - 1);
+        Tail tail = recent[slot];
+        if (tail == null || !Arrays.equals(tail.prefix, 0, tail.prefix.length, name, nameAt, idAt)) {
+            ItemName prefix = new ItemName(Arrays.copyOfRange(name, nameAt, idAt));
+            tail = tails.computeIfAbsent(prefix.layer(), _ -> new Tail(prefix));
+            recent[slot] = tail;
         }
-        tail.add(cell, row);
+        tail.add(cell, row, rowAt, end);
     }
 
     /** About what the index takes so far. */
@@ -39,7 +41,7 @@ public final class BulkLoader {
     public GroundIndex build() {
         GroundIndex index = new GroundIndex();
         for (Tail tail : tails.values()) {
-            long lastCell = tail.cells[tail.rows.size() - 1];
+            long lastCell = tail.rows.cells[tail.rows.size - 1];
             tail.pack();
             index.add(tail.layer, lastCell);
         }
@@ -51,36 +53,49 @@ public final class BulkLoader {
     /** The rows of a layer's next block. */
     private final class Tail {
         final Layer layer;
-        final List<byte[]> rows = new ArrayList<>();
-        long[] cells = new long[1];
-        int bytes;
-        int idBytes;
+        final byte[] prefix;
+        final Unpacked rows = new Unpacked(0, 0);
+        byte[] values = {};
+        int valueBytes;
+        byte @Nullable [] attributes;
 
-        Tail(Layer layer) {
-            this.layer = layer;
+        /** Of ids, values and attributes. */
+        long bytes;
+
+        Tail(ItemName prefix) {
+            this.prefix = prefix.bytes();
+            layer = new Layer(prefix.layer(), NameHash.forLayerOf(prefix));
+            memoryBytes += LEAST_TREE_BYTES;
         }
 
-        void add(long cell, byte[] row) {
-            if (!rows.isEmpty() && !Block.hasRoom(rows.size(), bytes, idBytes, row)) {
+        void add(long cell, byte[] row, int at, int end) {
+            int idBytes = Rows.idBytes(row, at);
+            int added = end - at - Rows.HEADER_BYTES;
+            if (rows.size > 0 && !Block.canHold(rows.size + 1, bytes + added, rows.idBytes() + idBytes)) {
                 pack();
             }
-            if (rows.size() == cells.length) {
-                cells = Arrays.copyOf(cells, 2 * cells.length);
+            int valueAt = at + Rows.HEADER_BYTES + idBytes;
+            int length = Rows.valueBytes(row, at);
+            if (valueBytes + length > values.length) {
+                values = Arrays.copyOf(values, 2 * valueBytes + length);
             }
-            cells[rows.size()] = cell;
-            rows.add(row);
-            bytes += row.length - Rows.HEADER_BYTES;
-            idBytes += Rows.idBytes(row, 0);
-            memoryBytes += row.length - Rows.HEADER_BYTES;
+            System.arraycopy(row, valueAt, values, valueBytes, length);
+            valueBytes += length;
+            attributes = AttributeColumn.insert(attributes, rows.size, rows.size, row, valueAt + length, end);
+            rows.add(cell, row, at);
+            bytes += added;
+            memoryBytes += added;
         }
 
         void pack() {
-            memoryBytes -= layer.memoryBytes() + bytes;
-            layer.append(cells, rows, idBytes);
-            memoryBytes += layer.memoryBytes();
+            Block block = new Block(layer.hasher);
+            block.setRows(rows, values, valueBytes, attributes);
+            layer.append(block);
+            memoryBytes += block.memoryBytes() - bytes;
             rows.clear();
+            valueBytes = 0;
+            attributes = null;
             bytes = 0;
-            idBytes = 0;
         }
     }
 }

@@ -9,7 +9,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The rows of a {@link Block}, as columns in one array:
@@ -267,20 +266,10 @@ abstract sealed class Columns extends Node permits Block {
         fill(at, row);
     }
 
-    /** Fills empty columns with stored rows, whose ids take so many bytes. */
-    void setRows(long[] cells, List<byte[]> rows, int idBytes) {
-        Unpacked all = new Unpacked(rows.size(), idBytes);
-        int values = 0;
-        for (byte[] row : rows) {
-            all.add(cells[all.size], row);
-            values += Rows.valueBytes(row, 0);
-        }
-        pack(all, all.packer(), all.allHaveUuids(), values);
-        int at = 0;
-        for (byte[] row : rows) {
-            System.arraycopy(row, Rows.HEADER_BYTES + Rows.idBytes(row, 0), data, at, Rows.valueBytes(row, 0));
-            at += Rows.valueBytes(row, 0);
-        }
+    /** Fills empty columns with these rows, whose values are so many of the array's first bytes. */
+    void setRows(Unpacked rows, byte[] values, int valueBytes) {
+        pack(rows, rows.packer(), rows.allHaveUuids(), valueBytes);
+        System.arraycopy(values, 0, data, 0, valueBytes);
     }
 
     /** The reverse of {@link #open}. */

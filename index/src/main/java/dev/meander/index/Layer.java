@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one layer in one range. */
@@ -18,7 +17,7 @@ final class Layer {
 
     Branch root = new Branch(1);
 
-    private final NameHash hasher;
+    final NameHash hasher;
 
     Layer(String name, NameHash hasher) {
         this.name = name;
@@ -36,9 +35,7 @@ final class Layer {
     }
 
     /** Adds a block of rows that come after all others. */
-    void append(long[] cells, List<byte[]> rows, int idBytes) {
-        Block block = new Block(hasher);
-        block.setRows(cells, rows, idBytes);
+    void append(Block block) {
         root.append(block);
         growIfOverfull();
     }

@@ -1,12 +1,14 @@
 package dev.meander.index;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import dev.meander.protocol.Packer;
 import dev.meander.protocol.Rows;
 
 /** Rows on their way from one packing to another: their cells, and their stored form without the values. */
 final class Unpacked {
-    final long[] cells;
-    final byte[] rows;
+    long[] cells;
+    byte[] rows;
     int size;
 
     private int end;
@@ -24,11 +26,21 @@ final class Unpacked {
         return this;
     }
 
-    void add(long cell, byte[] row) {
-        int bytes = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
+    /** Takes the stored row at {@code at}, and grows if it must. */
+    void add(long cell, byte[] source, int at) {
+        int bytes = Rows.HEADER_BYTES + Rows.idBytes(source, at);
+        if (size == cells.length || end + bytes > rows.length) {
+            cells = Longs.ensureCapacity(cells, size + 1, size);
+            rows = Bytes.ensureCapacity(rows, end + bytes, end);
+        }
         cells[size++] = cell;
-        System.arraycopy(row, 0, rows, end, bytes);
+        System.arraycopy(source, at, rows, end, bytes);
         end += bytes;
+    }
+
+    void clear() {
+        size = 0;
+        end = 0;
     }
 
     /** Where the row after the one at {@code at} starts. */

@@ -83,7 +83,7 @@ final class World {
     void reload() {
         Map<Key, BulkLoader> loaders = new HashMap<>();
         items.forEach((key, item) -> loaders.computeIfAbsent(ranges.byStart.floorKey(key), _ -> new BulkLoader())
-                .add(item.cell(), item.name().bytes(), item.row()));
+                .add(item.cell(), item.name().bytes(), 0, item.row(), 0, item.row().length));
         ranges.byStart.replaceAll(
                 (start, _) -> loaders.getOrDefault(start, new BulkLoader()).build());
     }

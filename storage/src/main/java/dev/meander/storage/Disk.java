@@ -2,6 +2,7 @@ package dev.meander.storage;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
@@ -32,6 +33,11 @@ public interface Disk extends BlockGuide {
     /** Takes rows in key order. May run on another thread, and may keep the arrays. */
     interface RowReader {
         void row(Key key, byte[] name, byte[] value);
+
+        /** The same in an array that will be reused, for a reader that can do without copies. */
+        default void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+            row(key, Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+        }
 
         /** Whether it wants no more rows. Asked after each. */
         default boolean isFull() {

@@ -21,7 +21,11 @@ public final class GroundRows {
 
     /** False for the rows that hold pages of notes, and for {@link KeptRows}. */
     public static boolean isItem(byte[] rowName) {
-        return rowName[0] != 0;
+        return isItem(rowName, 0);
+    }
+
+    static boolean isItem(byte[] bytes, int nameAt) {
+        return bytes[nameAt] != 0;
     }
 
     /** For a row that is neither an item nor kept. Each note comes with the key of the row that it keeps, if any. */

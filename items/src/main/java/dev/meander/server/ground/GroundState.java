@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import static dev.meander.server.base.Counters.Event.NOTES_FORGOTTEN;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.index.Ground;
@@ -29,6 +30,7 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
@@ -626,11 +628,16 @@ public final class GroundState implements RangeState {
 
             @Override
             public void row(Key key, byte[] name, byte[] value) {
-                if (Notes.isPage(name)) {
-                    loadedNotes.load(key, value);
-                } else if (GroundRows.isItem(name)) {
-                    builder.add(key, name, value);
-                    newest = Math.max(newest, Rows.version(value, 0));
+                row(key, Bytes.concat(name, value), 0, name.length, name.length + value.length);
+            }
+
+            @Override
+            public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+                if (GroundRows.isItem(bytes, nameAt)) {
+                    builder.add(key, bytes, nameAt, bytes, valueAt, end);
+                    newest = Math.max(newest, Rows.version(bytes, valueAt));
+                } else if (Notes.isPage(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
+                    loadedNotes.load(key, Arrays.copyOfRange(bytes, valueAt, end));
                 }
             }
 

@@ -130,6 +130,10 @@ public final class HomeReads {
 
     /** Goes on looking for the rows outside memory that the sweep should delete. */
     public void sweepTombstones(Replica home) {
+        if (replicas.loadEstimator.isStarting()) {
+            // The home may be about to be loaded whole.
+            return;
+        }
         HomeState state = (HomeState) home.state();
         // A home that has forgotten all is idle, and its versions stand still.
         long patience = state.forgotten() < state.highestVersion() ? TOMBSTONE_PATIENCE_MICROS : 0;

@@ -27,6 +27,12 @@ final class WholeRead implements Disk.RowReader {
         loader.row(key, name, value);
     }
 
+    @Override
+    public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+        rows++;
+        loader.row(key, bytes, nameAt, valueAt, end);
+    }
+
     /** If so once the read has ended, the loader may lack rows. */
     @Override
     public boolean isFull() {
