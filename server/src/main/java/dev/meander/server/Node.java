@@ -269,7 +269,7 @@ public final class Node {
         if (shownCluster() != host.cluster()) {
             return;
         }
-        queries.tick(handingOver ? Warmth.COLD : warmUp.tick(isLoading(), loop.nanos()));
+        queries.tick();
         replicas.tick();
         writes.tick(loop.nanos());
         drops.tick(loop.nanos());
@@ -279,6 +279,7 @@ public final class Node {
         cluster.tick();
         maps.tick();
         requestChecks.setCluster(shownCluster());
+        requestChecks.setWarmth(handingOver ? Warmth.COLD : warmUp.tick(isLoading(), loop.nanos()));
         requestChecks.setWhyNoReads(replicas.rollback.isStuck() ? replicas.whyStuck() : null);
     }
 

@@ -11,6 +11,7 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Warmth;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
@@ -21,6 +22,7 @@ final class RequestChecks {
     private final LargeReads largeReads;
     private volatile long cluster;
     private volatile boolean closed;
+    private volatile Warmth warmth = Warmth.WARM;
     private volatile @Nullable String whyNoReads;
 
     RequestChecks(Services services, CallMonitor monitor) {
@@ -45,6 +47,7 @@ final class RequestChecks {
                 request.getCall(),
                 own,
                 services.version().current(),
+                warmth,
                 services.clock(),
                 services.calls().causalClock(),
                 arrivedNanos,
@@ -111,6 +114,10 @@ final class RequestChecks {
         if (this.cluster != cluster) {
             this.cluster = cluster;
         }
+    }
+
+    void setWarmth(Warmth warmth) {
+        this.warmth = warmth;
     }
 
     /** Null if reads are welcome. Otherwise they would find no lease, and this says why. */

@@ -16,13 +16,14 @@ final class WarmUp {
     private long sinceNanos;
 
     WarmUp(boolean restarted, BooleanSupplier hasCaughtUp, long nowNanos) {
-        this.warmth = restarted ? Warmth.COLD : Warmth.WARM;
+        this.warmth = restarted ? Warmth.LOADING : Warmth.WARM;
         this.hasCaughtUp = hasCaughtUp;
         this.sinceNanos = nowNanos;
     }
 
     Warmth tick(boolean loading, long nowNanos) {
-        if (warmth == Warmth.COLD && loading) {
+        if (warmth == Warmth.LOADING && !loading) {
+            warmth = Warmth.COLD;
             sinceNanos = nowNanos;
         } else if (warmth == Warmth.COLD
                 && (nowNanos - sinceNanos > MAX_CATCH_UP_NANOS || hasCaughtUp.getAsBoolean())) {

@@ -23,6 +23,7 @@ import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
+import dev.meander.wire.Warmth;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
 import java.util.ArrayDeque;
@@ -112,7 +113,16 @@ class RelayTest implements Loop, Network {
                 new Counters(),
                 new ClusterVersion(Protocol.SERVERS.versions, true, 1));
         Caller caller = new Caller(
-                client, 9, CLUSTER, 1, services.clock(), services.calls().causalClock(), 0, 0, _ -> {});
+                client,
+                9,
+                CLUSTER,
+                1,
+                Warmth.WARM,
+                services.clock(),
+                services.calls().causalClock(),
+                0,
+                0,
+                _ -> {});
         new Relay(services, this).pass(request.setRelayTo(FAR).build(), caller);
         while (!tasks.isEmpty()) {
             tasks.remove().run();

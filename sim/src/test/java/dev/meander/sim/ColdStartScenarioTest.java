@@ -15,7 +15,9 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.wire.Failure;
 import dev.meander.wire.FetchReply;
 import dev.meander.wire.Fetched;
+import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
+import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +65,12 @@ class ColdStartScenarioTest {
         stage.client.onFailure(_ -> {});
         long loaded = stage.world.now() + 7 * SECONDS;
         FetchReply.Builder refusal = FetchReply.newBuilder()
-                .addResults(Fetched.newBuilder().setFailure(Wire.failure(Failure.Code.MISROUTED, "not yet")))
-                .setLoading(loading);
+                .addResults(Fetched.newBuilder().setFailure(Wire.failure(Failure.Code.MISROUTED, "not yet")));
         stage.cluster.network.setCensor(message -> message.hasFetchReply() && stage.world.now() < loaded
-                ? message.toBuilder().setFetchReply(refusal).build()
+                ? message.toBuilder()
+                        .setFetchReply(refusal)
+                        .setWarmth(loading ? Warmth.LOADING : Warmth.WARM)
+                        .build()
                 : message);
 
         assertThat(stage.client.readNow(Question.get(Stage.bike(0))).error() == null)
@@ -136,10 +140,10 @@ class ColdStartScenarioTest {
             machine.drive.readNanos = 300 * MILLIS;
         }
         stage.cluster.machines.forEach(Machine::start);
-        List<QueryReply> replies = new ArrayList<>();
+        List<Message> replies = new ArrayList<>();
         stage.cluster.network.setCensor(message -> {
             if (message.hasQueryReply()) {
-                replies.add(message.getQueryReply());
+                replies.add(message);
             }
             return message;
         });
@@ -153,7 +157,7 @@ class ColdStartScenarioTest {
         stage.cluster.await("the answers", 30, () -> results.size() == places.size());
 
         assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
-        assertThat(replies).anyMatch(QueryReply::getLoading);
+        assertThat(replies).anyMatch(reply -> reply.getWarmth() == Warmth.LOADING);
         stage.cluster.await("the end of loading", 60, () -> !node.isLoading());
         assertThat(node.groundReplicas())
                 .isNotEmpty()

@@ -15,7 +15,6 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Ping;
-import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,14 +45,10 @@ public final class Queries {
     /** By range; see {@link #outageOf}. */
     private volatile Map<Long, String> outages = Map.of();
 
-    /** The ranges of {@link QueryService.Help#isLoading}. */
-    private volatile Set<Long> loading = Set.of();
-
     /** Whether a new read link would start a thread. */
     private volatile boolean hasSpareThreads;
 
     private volatile boolean confirmed;
-    private volatile Warmth warmth = Warmth.COLD;
 
     public Queries(Services services, Replicas replicas) {
         this.services = services;
@@ -94,18 +89,8 @@ public final class Queries {
                     }
 
                     @Override
-                    public Warmth warmth() {
-                        return warmth;
-                    }
-
-                    @Override
                     public @Nullable String whyUnleased(@Nullable Replica replica) {
                         return replica == null ? null : outages.get(replica.id());
-                    }
-
-                    @Override
-                    public boolean isLoading(@Nullable Replica replica) {
-                        return replica != null && loading.contains(replica.id());
                     }
 
                     @Override
@@ -124,8 +109,7 @@ public final class Queries {
                 });
     }
 
-    public void tick(Warmth warmth) {
-        this.warmth = warmth;
+    public void tick() {
         confirmed = replicas.rollback.confirmed();
         logs.forEach(ReadLog::collect);
         // A load may also be given up.
@@ -134,13 +118,6 @@ public final class Queries {
             warming();
         }
         noteOutages();
-        loading = !replicas.loadEstimator.isStarting()
-                ? Set.of()
-                : replicas.overlapping(Span.GROUND).stream()
-                        .filter(replica ->
-                                replica.raft().leader() != 0 && !replica.state().resident())
-                        .map(Replica::id)
-                        .collect(Collectors.toUnmodifiableSet());
         double share = replicas.loadEstimator.crowdShare();
         shares = share >= 1
                 ? Map.of()

@@ -33,7 +33,6 @@ import dev.meander.wire.Ping;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
-import dev.meander.wire.Warmth;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -73,14 +72,9 @@ public final class QueryService {
         /** The answer to a ping. */
         Ping testimony();
 
-        Warmth warmth();
-
         /** See {@link Queries#outageOf}. */
         @Nullable
         String whyUnleased(@Nullable Replica replica);
-
-        /** Whether the range has a leader, and the replica has yet to be loaded after the server's start. */
-        boolean isLoading(@Nullable Replica replica);
 
         /** Has leases asked for that are newer than this moment, and the queue unparked. */
         void renew(List<Replica> ranges, long afterNanos);
@@ -126,8 +120,7 @@ public final class QueryService {
                 case QUERY -> query(request.getQuery(), request.getNewLease(), reply);
                 case FETCH -> fetch(request.getFetch(), request.getNewLease(), reply);
                 case CANCEL -> queue.cancel(reply.link(), request.getCancel());
-                case PING ->
-                    reply.accept(Message.newBuilder().setPing(help.testimony()).setWarmth(help.warmth()));
+                case PING -> reply.accept(Message.newBuilder().setPing(help.testimony()));
                 default ->
                     throw new IllegalArgumentException("not a request that this link takes: " + request.getBodyCase());
             }
@@ -223,7 +216,7 @@ public final class QueryService {
                     services.layout(), services.calls().causalClock(), arrivedNanos, newLease, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
                 if (reply != null && !reply.hasFailure()) {
-                    ranges.describe(reply.setWarmth(help.warmth()), services.tokens());
+                    ranges.describe(reply, services.tokens());
                 }
                 if (!ranges.awaited().isEmpty()) {
                     help.renew(ranges.awaited(), arrivedNanos);
@@ -267,7 +260,7 @@ public final class QueryService {
             return null;
         }
         reply.setCold(ground.hasLeftSomeOut() && hasSome);
-        reply.setLoading((ground.needsDisk() && queue.isWarming(nowNanos)) || help.isLoading(ground.unleased()));
+        reply.setLoading(ground.needsDisk() && queue.isWarming(nowNanos));
         reply.setWhyLeftOut(Strings.nullToEmpty(help.whyUnleased(ground.unleased())));
 
         if (reply.getPageFull()
@@ -367,7 +360,6 @@ public final class QueryService {
                 break;
             } else {
                 fetched = Fetched.newBuilder().setFailure(notHere(key));
-                reply.setLoading(reply.getLoading() || help.isLoading(replicas.owning(key)));
             }
             if (request.getWithoutValues() && fetched.hasItem()) {
                 fetched.getItemBuilder().clearValue();

@@ -9,6 +9,7 @@ import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.VersionClock;
 import dev.meander.wire.Message;
+import dev.meander.wire.Warmth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller = new Caller(host, 1, 1, 1, clock, new CausalClock(host), 0, 0, _ -> {});
+    private final Caller caller = new Caller(host, 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, 0, _ -> {});
     private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
@@ -156,7 +157,10 @@ class ReadQueueTest {
     @Test
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
-        queue.submit(2, read("other", 20), new Caller(host, 2, 1, 1, clock, caller.causalClock(), 0, 0, _ -> {}));
+        queue.submit(
+                2,
+                read("other", 20),
+                new Caller(host, 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, 0, _ -> {}));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");

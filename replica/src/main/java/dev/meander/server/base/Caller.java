@@ -6,6 +6,7 @@ import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.Warmth;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,7 @@ public record Caller(
         long call,
         long cluster,
         int version,
+        Warmth warmth,
         VersionClock clock,
         CausalClock causalClock,
         long arrivedNanos,
@@ -46,6 +48,9 @@ public record Caller(
         reply.setClockId(clockId).setNanos(clockId == 0 ? 0 : Math.max(arrivedNanos, reply.getNanos()));
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
+        if (reply.getRelayTo() == 0) {
+            reply.setWarmth(warmth);
+        }
         Message message = reply.setCall(call)
                 .setCluster(cluster)
                 .setClock(clock.now())

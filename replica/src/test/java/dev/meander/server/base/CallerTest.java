@@ -10,6 +10,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Note;
 import dev.meander.wire.QueryReply;
+import dev.meander.wire.Warmth;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,7 @@ class CallerTest {
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(link, 7, 1, 1, clock, new CausalClock(fake(Loop.class, _ -> 0L)), 0, 0, monitored::add)
+        new Caller(link, 7, 1, 1, Warmth.WARM, clock, new CausalClock(fake(Loop.class, _ -> 0L)), 0, 0, monitored::add)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 

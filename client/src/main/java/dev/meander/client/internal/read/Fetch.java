@@ -186,9 +186,6 @@ abstract class Fetch extends GroundRead<Fetch.Batch> {
             }
             refused |= !want.settled;
         }
-        if (refused && reply.getLoading()) {
-            noteLoading(ask);
-        }
         if (refused) {
             refusedBy(ask.peer, hints);
         }

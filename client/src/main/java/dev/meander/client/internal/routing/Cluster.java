@@ -114,9 +114,18 @@ public final class Cluster {
         return 2 * present > route.range().getMembers().getVotersCount();
     }
 
+    /** Whether the range can be expected to serve once a restarted server has loaded it. */
+    public boolean isLoading(Route route) {
+        return voters(route).anyMatch(peer -> peer.isLoading() && peer.isFresh(loop.nanos())) && reachesMajority(route);
+    }
+
     /** Notes that no replica of the route could be used just now. True when waiting longer is pointless. */
     public boolean isHopeless(@Nullable Route route) {
         feed.refresh();
+        if (route != null && isLoading(route)) {
+            outages.loading(route.span());
+            return false;
+        }
         if (route != null) {
             return outages.failed(route.span());
         }

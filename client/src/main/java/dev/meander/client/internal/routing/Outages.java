@@ -16,10 +16,15 @@ public final class Outages {
     private static final long FORGET_NANOS = 2_000_000_000L;
     private static final int MAX_OUTAGES = 256;
 
+    /** Between the tries of a range that is being loaded. Each takes processor time from the loading. */
+    private static final long LOADING_GAP_NANOS = 250_000_000;
+
     private final class Outage {
         final RetryBudget rounds = new RetryBudget(loop);
         long sinceNanos;
         long lastNanos;
+        boolean loading;
+        long nextTryNanos = Long.MIN_VALUE;
     }
 
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
@@ -44,7 +49,18 @@ public final class Outages {
             outages.put(span, outage);
         }
         outage.lastNanos = now;
+        outage.loading = false;
         return now - outage.sinceNanos >= map.failover().stallNanos();
+    }
+
+    /** As {@link #failed}, but the time so far does not count. */
+    void loading(Span span) {
+        failed(span);
+        Outage outage = outages.get(span);
+        if (outage != null) {
+            outage.sinceNanos = outage.lastNanos;
+            outage.loading = true;
+        }
     }
 
     /**
@@ -53,6 +69,11 @@ public final class Outages {
      */
     public boolean mayTry(Span span) {
         Outage outage = outages.get(span);
+        if (outage != null && outage.loading) {
+            boolean due = loop.nanos() >= outage.nextTryNanos;
+            outage.nextTryNanos = due ? loop.nanos() + LOADING_GAP_NANOS : outage.nextTryNanos;
+            return due;
+        }
         return outage == null || outage.rounds.spend();
     }
 

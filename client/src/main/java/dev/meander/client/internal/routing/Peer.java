@@ -91,6 +91,14 @@ public final class Peer {
                 .anyMatch(replica -> Ids.nodeOf(replica) == server.getId());
     }
 
+    public boolean isLoading() {
+        return warmth == Warmth.LOADING;
+    }
+
+    boolean isCold() {
+        return isLoading() || warmth == Warmth.COLD;
+    }
+
     public boolean isDown(long now) {
         return detector.isDown(now) || callDetector.isDown(now);
     }

@@ -12,7 +12,6 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
-import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,10 +97,6 @@ public final class Peers {
             heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
-            }
-            if (reply.hasPing() || reply.getWarmth() != Warmth.WARM) {
-                peer.warmth = reply.getWarmth();
-                peer.warmthNanos = now;
             }
             if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);
@@ -262,6 +257,8 @@ public final class Peers {
             return;
         }
         detector.heard(now);
+        peer.warmth = reply.getWarmth();
+        peer.warmthNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (reply.getTimeMs() != 0 && !(reply.getTimeIsGuessed() && knowsTime)) {
             knowsTime = !reply.getTimeIsGuessed();

@@ -168,7 +168,7 @@ public final class Residency implements ReplicaHost.Memory {
                 || !command.getSteps().getStepsList().stream().allMatch(Change::getFresh);
     }
 
-    /** Whether what an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
+    /** Whether what a start or an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
     public boolean isWarming() {
         return services.loop().nanos() - warmingNanos
                 < services.map().failover().catchUpNanos();
@@ -272,7 +272,7 @@ public final class Residency implements ReplicaHost.Memory {
         starting &= reads > 0 || !wanted.isEmpty();
         leftOnDisk.removeIf(replica -> replica.state().resident());
         readsForImport = leftOnDisk.isEmpty() ? 1 : readsForImport;
-        if (allFit && leftOnDisk.stream().anyMatch(this::isAwaited)) {
+        if (allFit && (starting || leftOnDisk.stream().anyMatch(this::isAwaited))) {
             warmingNanos = nowNanos;
         }
     }
