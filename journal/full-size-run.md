@@ -17,3 +17,47 @@ That is the smallest cluster on which the stadium collapsed. It also rehearses e
 4. Do layout, import, map and repair work with some 37,000 ranges? The simulator has run that many, but without their data or real costs.
 5. What is query p99 at the peak, in calm and through each failure, against the floor on the same machines?
 6. What gives first above the peak?
+
+## The first 24 machines
+
+Six more machines sent the load. The network is a tunnel on the machines' own cores, and the hosts took 5% of the servers' time on average, and up to 29% of one's. Each row is one run. No checked answer was wrong.
+
+### The import
+
+| Build | Rows a second | Servers that stepped aside as stragglers | "Stops waiting" for a reader |
+|---|---|---|---|
+| 49331bbc | 125,000 in its first 100 s; 218,000 over all 120 million | 92 times in 100 s | 19,600 |
+| 1ad5b36c, stopped after 75 million | 440,000 with the layout, and about 540,000 once under way | Never | 10 |
+
+[Pacing](bulk-inserts.md#pacing) had been tried on one machine only. On two cores a server's own disk threads, its collector and the tunnel kept its loop waiting, so it took itself for starved. It gave up its leads, which unpacked
+every batch in flight, and its pace fell to the least. One server won 1,255 elections in 100 s.
+
+### Calm and faults
+
+At 49331bbc, with 22,800 operations a second for 400 s. No call failed, and 116,491 answers were checked.
+
+| | Query p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|
+| The floor: the median of six load machines | 1.6 / 9.8 | 4.7 / 20 |
+| Calm | 4.3 / 20 | 23 / 67 |
+| A machine loses power for 10 s | 3.8 / 22 | 24 / 91 |
+| A zone is cut off for 30 s | 4.9 / 29 | 37 / 1,330 |
+| A zone restarts | 3.6 / 25 | 25 / 162 |
+| A machine is lost | 4.0 / 22 | 25 / 163 |
+
+In calm the servers' machines were 62% busy, of which the JVM was 27 points. Under the floor they were about 30% busy. The data stayed in memory, at a resident size of 6.3 GB at most, and the largest folder had 5.4 GB.
+
+A load machine of two cores could not send 10,000 operations a second, and one of three cores sent 14,000, late. At 3,800 they were already 60% busy.
+
+### The stadium collapsed
+
+At 1ad5b36c, 1.26 million calls failed in 95 s, nearly all of them writes. The crowd's ground was split eight times by second 16, and then **nothing moved**. Its three servers took about 14,000 writes a second. Their machines were 85% busy,
+but their loops ran for only 52 to 59% of the time, and each stepped aside as a straggler six or seven times. The simulator and one machine had both shown this planner to settle: neither has a loop that must share its core.
+
+### So did the restart of all
+
+With the page caches dropped and the load running, 1.04 million calls failed over 70 s, which is no better than 0.4.0. Servers were ready after 34 to 73 s. Without load, and with the caches kept, the cluster was healthy within 21 s.
+
+### A mistake in the scripts
+
+Two runs gave the load machines 10 or 12 s to start, and those that were late refused to run. The stadium then seemed to pass, at a sixth of its load. Check the operations a second before any other figure.
