@@ -76,10 +76,19 @@ final class ItemCommands {
                 description = "Only if the item meets this, such as state=free; may be repeated.")
         private List<String> conditions = new ArrayList<>();
 
+        @Option(
+                names = "--filter",
+                paramLabel = "CQL2",
+                description = "Likewise with AND, OR, NOT, IN, BETWEEN and IS NULL.")
+        private List<String> filters = new ArrayList<>();
+
         final Outcome send(Write write) {
             Write conditional = ifVersion == null ? write : write.ifVersion(ifVersion);
             for (String condition : conditions) {
                 conditional = conditional.where(condition);
+            }
+            for (String expression : filters) {
+                conditional = conditional.filter(expression);
             }
             try (MeanderClient client = cluster.connect()) {
                 return client.write(conditional);
@@ -115,7 +124,9 @@ final class ItemCommands {
             if (json) {
                 terminal().print(Json.saved(outcome));
             } else {
-                terminal().print("Saved " + name() + " as version " + outcome.version() + ".");
+                terminal()
+                        .print("Saved " + name() + " as version " + outcome.version()
+                                + describe(outcome.fields(), null, ", with ") + ".");
             }
             return Exit.OK;
         }
@@ -185,13 +196,25 @@ final class ItemCommands {
         @Option(names = "--remove", paramLabel = "NAME", description = "Take this field away; may be repeated.")
         private List<String> removed = new ArrayList<>();
 
+        @Option(names = "--add", paramLabel = "NAME=NUMBER", description = "Add to this field; may be repeated.")
+        private Map<String, String> amounts = new LinkedHashMap<>();
+
+        @Option(
+                names = "--upsert",
+                description = "With a position: insert the item if there is none, whatever --where says.")
+        private boolean upsert;
+
         @Override
         public Integer call() throws IOException {
             if (lat != null && lon == null) {
                 throw new IllegalArgumentException("give LAT and LON together");
             }
             Write write = Write.patch(layer, id);
-            return save(lat == null || lon == null ? write : write.at(lat, lon), text, removed);
+            write = lat == null || lon == null ? write : write.at(lat, lon);
+            for (Map.Entry<String, String> amount : amounts.entrySet()) {
+                write = write.add(amount.getKey(), FieldValues.number(amount.getValue()));
+            }
+            return save(upsert ? write.upsert() : write, text, removed);
         }
     }
 

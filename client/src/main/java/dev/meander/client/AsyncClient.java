@@ -127,6 +127,17 @@ public final class AsyncClient implements AutoCloseable {
         return future;
     }
 
+    /** As {@link #write}, but after a conflict it reads the item, for {@link MeanderException#item}. That may have changed meanwhile. */
+    public CompletableFuture<Outcome> writeOrRead(Write write) {
+        return write(write)
+                .exceptionallyCompose(
+                        thrown -> thrown instanceof MeanderException error && error.code() == ErrorCode.CONFLICT
+                                ? get(write.layer(), write.id())
+                                        .exceptionally(unread -> Optional.empty())
+                                        .thenCompose(item -> CompletableFuture.failedFuture(error.copy(item)))
+                                : CompletableFuture.failedFuture(thrown));
+    }
+
     /**
      * One outcome for each write, in order. Not atomic. Fails as a whole only if nothing was sent. A busy cluster slows
      * a batch down, within the timeout; for a steady flow keep a few batches of some thousands in flight.

@@ -88,6 +88,10 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.write(write));
     }
 
+    public Outcome writeOrRead(Write write) {
+        return await(() -> async.writeOrRead(write));
+    }
+
     /** Takes any number of writes, and feeds them in as fast as the cluster saves them. */
     public List<Outcome> batch(List<Write> writes) {
         checkThread();
@@ -267,7 +271,7 @@ public final class MeanderClient implements AutoCloseable {
             return call.get().join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof MeanderException error) {
-                throw new MeanderException(error.code(), String.valueOf(error.getMessage()));
+                throw error.copy(error.item());
             }
             throw e;
         }

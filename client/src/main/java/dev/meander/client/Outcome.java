@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param version the version of the change, when saved
  * @param existed whether the item existed before, when saved
  * @param error null when saved
+ * @param fields all of the item's, as a patch that {@linkplain Write#add adds} has left them; otherwise empty
  */
 public record Outcome(
-        long version, boolean existed, @Nullable MeanderException error) {
+        long version, boolean existed, @Nullable MeanderException error, Map<String, Object> fields) {
+    public Outcome(long version, boolean existed, @Nullable MeanderException error) {
+        this(version, existed, error, Map.of());
+    }
+
     public boolean saved() {
         return error == null;
     }

@@ -1,5 +1,7 @@
 package dev.meander.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.internal.call.Checks;
@@ -8,11 +10,14 @@ import dev.meander.client.internal.write.WriteSpec.Condition;
 import dev.meander.client.internal.write.WriteSpec.Extras;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Patch;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +94,29 @@ public final class Write {
     public Write fields(Map<String, ? extends @Nullable Object> fields) {
         checkNotDelete("fields");
         byte[] attributes = Checks.valid(() -> Attributes.of(fields, spec.extras.patch() != null));
-        return with(new Extras(
+        return withChecked(new Extras(
                 UnsafeByteOperations.unsafeWrap(attributes),
                 spec.extras.patch(),
                 spec.extras.where(),
                 spec.extras.ttlMillis(),
                 spec.extras.foldable()));
+    }
+
+    /**
+     * Makes a patch add to a field, in one step with its conditions. A missing field counts as 0. The {@link Outcome} has the item's fields.
+     * Fails with {@code CONFLICT} if the field is no number, or cannot hold the sum.
+     */
+    public Write add(String field, Number amount) {
+        if (spec.extras.patch() == null) {
+            throw Checks.invalid("only a patch can add to a field");
+        }
+        Map<String, Object> amounts =
+                new HashMap<>(Increments.fields(spec.extras.patch().getAdd()));
+        if (amounts.put(field, requireNonNull(amount)) != null) {
+            throw Checks.invalid("the patch adds to field " + field + " twice");
+        }
+        ByteString add = ByteString.copyFrom(Checks.<byte[]>valid(() -> Attributes.of(amounts, false)));
+        return withChecked(patched(patch -> patch.setAdd(add)));
     }
 
     /** The item is deleted this long after the write. Without it, a put leaves the item for good, and a patch keeps its time. */
@@ -125,6 +147,11 @@ public final class Write {
             throw Checks.invalid("only a patch with a position can insert its item");
         }
         return with(patched(patch -> patch.setOrInsert(true)));
+    }
+
+    /** As {@link #orInsert}, and a missing item is inserted whatever {@link #where} and {@link #filter} say. */
+    public Write upsert() {
+        return with(orInsert().patched(patch -> patch.setUpsert(true)));
     }
 
     /** Fails with {@code CONFLICT} if the item exists. This and the next two replace one another. */
@@ -166,6 +193,11 @@ public final class Write {
         return where(Checks.valid(() -> spec.extras.where().and(field, operator, value)));
     }
 
+    /** Likewise; see {@link Search#filter}. */
+    public Write filter(String expression, Object... values) {
+        return where(Checks.valid(() -> spec.extras.where().andCql(expression, Arrays.asList(values))));
+    }
+
     /**
      * A put that waits in this client behind another write of its item is normally folded into the next put, and never
      * sent. This one is always sent, so that a {@link Feed} shows it. One item then takes one write for each round trip.
@@ -196,6 +228,16 @@ public final class Write {
     private Write where(Filter where) {
         return with(new Extras(
                 spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis(), spec.extras.foldable()));
+    }
+
+    private Write withChecked(Extras other) {
+        Patch patch = other.patch();
+        return Checks.valid(() -> {
+            if (patch != null && !patch.getAdd().isEmpty()) {
+                Increments.check(patch.getAdd(), other.attributes());
+            }
+            return with(other);
+        });
     }
 
     private Write with(Extras other) {

@@ -77,6 +77,10 @@ public final class OldFields {
 
     /** Why a cluster of this version cannot take a well-formed write, or null. */
     public static @Nullable String whyRefused(Write write, int clusterVersion) {
+        if (clusterVersion < Protocol.SINCE_0_5
+                && (write.getPatch().getUpsert() || !write.getPatch().getAdd().isEmpty())) {
+            return "adding to a field, and an upsert with a condition, need cluster version 3; run `meander upgrade`";
+        }
         if (write.getAttributes().isEmpty() && write.getWhere().isEmpty()) {
             return null;
         }

@@ -124,11 +124,12 @@ final class ItemCalls {
         }
         fields.require(target.flag("if_absent", false), Write::ifAbsent);
         fields.require(target.flag("if_present", false), Write::ifPresent);
-        fields.requireAll(target.all("where"));
+        fields.requireAll(target.all("where"), target.all("filter"));
+        fields.allowInsert(target.flag("upsert", false));
         UnaryOperator<Write> folding = folding(target);
         target.refuseOthers();
         Write write = folding.apply(fields.toWrite(op, layer(target), id(target)));
-        return exchange.connection.change(client -> client.write(write));
+        return exchange.connection.change(client -> client.writeOrRead(write));
     }
 
     private static UnaryOperator<Write> folding(Target target) {

@@ -15,8 +15,12 @@ final class Refusal extends RuntimeException {
     final Map<String, String> fields;
 
     Refusal(HttpResponseStatus status, ErrorCode code, String message, Map<String, String> fields) {
-        super(message, null, false, false);
-        this.error = new MeanderException(code, message);
+        this(status, new MeanderException(code, message), fields);
+    }
+
+    private Refusal(HttpResponseStatus status, MeanderException error, Map<String, String> fields) {
+        super(error.getMessage(), null, false, false);
+        this.error = error;
         this.status = status;
         this.fields = fields;
     }
@@ -32,7 +36,7 @@ final class Refusal extends RuntimeException {
             case OVERLOADED, UNAVAILABLE -> Map.of("retry-after", "1");
             default -> Map.of();
         };
-        return new Refusal(statusOf(error.code()), error.code(), String.valueOf(error.getMessage()), fields);
+        return new Refusal(statusOf(error.code()), error, fields);
     }
 
     private static HttpResponseStatus statusOf(ErrorCode code) {

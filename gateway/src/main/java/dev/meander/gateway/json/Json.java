@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.Explain;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.gateway.common.Bytes;
 import dev.meander.geo.Cells;
 import dev.meander.geo.Position;
 import dev.meander.geo.Span;
@@ -30,7 +31,17 @@ public final class Json {
     private Json() {}
 
     public static byte[] saved(Outcome outcome) {
-        return object(json -> json.writeStringProperty("version", Long.toString(outcome.version())));
+        return object(json -> saved(json, outcome));
+    }
+
+    private static void saved(JsonGenerator json, Outcome outcome) {
+        json.writeStringProperty("version", Long.toString(outcome.version()));
+        if (!outcome.fields().isEmpty()) {
+            raw(
+                    json,
+                    "fields",
+                    ItemsJson.addFields(new Bytes(), outcome.fields()).take());
+        }
     }
 
     public static byte[] deleted(Outcome outcome) {
@@ -55,7 +66,11 @@ public final class Json {
     }
 
     public static byte[] error(MeanderException error) {
-        return object(json -> error(json, error));
+        return object(json -> {
+            error(json, error);
+            error.item()
+                    .ifPresent(item -> raw(json, "item", ItemsJson.item(item, new ItemsJson.Style(false, true, true))));
+        });
     }
 
     public static byte[] status(ClusterStatus status) {
@@ -87,7 +102,7 @@ public final class Json {
                 } else if (entry.delete()) {
                     json.writeBooleanProperty("deleted", outcome.existed());
                 } else {
-                    json.writeStringProperty("version", Long.toString(outcome.version()));
+                    saved(json, outcome);
                 }
             });
             json.writeNumberProperty(
@@ -116,6 +131,10 @@ public final class Json {
                 .writeStringProperty("code", error.code().label())
                 .writeStringProperty("message", message)
                 .writeEndObject();
+    }
+
+    private static void raw(JsonGenerator json, String name, byte[] encoded) {
+        json.writeName(name).writeRawValue(new String(encoded, UTF_8));
     }
 
     private static void problem(JsonGenerator json, ClusterStatus.Problem problem) {

@@ -49,7 +49,10 @@ public final class WriteFields {
     private boolean ttlIsNull;
     private boolean valueIsNull;
     private boolean fieldsAreNull;
+    private Map<String, @Nullable Object> add = Map.of();
+    private boolean upsert;
     private final List<String> where = new ArrayList<>();
+    private final List<String> filters = new ArrayList<>();
     private @Nullable UnaryOperator<Write> condition;
     private @Nullable MeanderException firstError;
 
@@ -93,8 +96,13 @@ public final class WriteFields {
         require(true, write -> write.ifVersion(version));
     }
 
-    public void requireAll(List<String> conditions) {
+    public void requireAll(List<String> conditions, List<String> expressions) {
         where.addAll(conditions);
+        filters.addAll(expressions);
+    }
+
+    public void allowInsert(boolean wanted) {
+        upsert |= wanted;
     }
 
     public void require(boolean wanted, UnaryOperator<Write> next) {
@@ -131,6 +139,16 @@ public final class WriteFields {
         for (String each : where) {
             write = write.where(each);
         }
+        for (String each : filters) {
+            write = write.filter(each);
+        }
+        for (Map.Entry<String, @Nullable Object> each : add.entrySet()) {
+            if (!(each.getValue() instanceof Number amount)) {
+                throw invalid("only a number can be added to field " + Errors.quote(each.getKey()));
+            }
+            write = write.add(each.getKey(), amount);
+        }
+        write = upsert ? write.upsert() : write;
         return condition == null ? write : condition.apply(write);
     }
 
@@ -211,7 +229,13 @@ public final class WriteFields {
             case "lat" -> lat = number(name, json);
             case "lon" -> lon = number(name, json);
             case "value", "value_base64" -> setValue(name, json);
-            case "fields" -> readFields(json);
+            case "fields" -> {
+                fieldsAreNull = json.currentToken() == JsonToken.VALUE_NULL;
+                fields = fieldsAreNull ? null : readFields(name, json);
+            }
+            case "add" -> add = readFields(name, json);
+            case "upsert" -> allowInsert(flag(name, json));
+            case "filter" -> filters.add(text(name, json));
             case "ttl_s" -> {
                 ttlIsNull = json.currentToken() == JsonToken.VALUE_NULL;
                 ttlSeconds = ttlIsNull ? null : number(name, json);
@@ -222,17 +246,13 @@ public final class WriteFields {
             case "if_present" -> require(flag(name, json), Write::ifPresent);
             default ->
                 throw invalid("unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
-                        + " fields, ttl_s, where, and if_version, if_absent or if_present");
+                        + " fields, add, ttl_s, upsert, where, filter, and if_version, if_absent or if_present");
         }
     }
 
     /** The write judges the fields, so that a bad one does not stop the reading of a batch. */
-    private void readFields(JsonParser json) {
-        if (json.currentToken() == JsonToken.VALUE_NULL) {
-            fieldsAreNull = true;
-            return;
-        }
-        expect(json.currentToken() == JsonToken.START_OBJECT, "fields", "an object", json);
+    private Map<String, @Nullable Object> readFields(String member, JsonParser json) {
+        expect(json.currentToken() == JsonToken.START_OBJECT, member, "an object", json);
         Map<String, @Nullable Object> read = new HashMap<>();
         int nulls = 0;
         int values = 0;
@@ -250,7 +270,7 @@ public final class WriteFields {
                 read.put(name, field);
             }
         }
-        fields = read;
+        return read;
     }
 
     /** Does not throw, since the rest of the object must still be read. */

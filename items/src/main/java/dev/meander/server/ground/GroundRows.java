@@ -96,6 +96,12 @@ public final class GroundRows {
                 : StepReply.Result.DONE;
     }
 
+    static Change onlyAttributes(byte[] row) {
+        return Change.newBuilder()
+                .setAttributes(UnsafeByteOperations.unsafeWrap(attributes(row)))
+                .build();
+    }
+
     private static byte[] merged(byte[] row, Change patch) {
         return Attributes.merge(attributes(row), patch.getAttributes().toByteArray());
     }

@@ -473,7 +473,10 @@ public final class GroundState implements RangeState {
         }
         byte[] row = pages.indexAt(from, name).get(from, name);
         if (step.hasCheck()) {
-            return GroundRows.verdict(row, step);
+            Result verdict = GroundRows.verdict(row, step);
+            return row != null && verdict == Result.DONE && step.getShowAttributes()
+                    ? forward(GroundRows.onlyAttributes(row), reply)
+                    : verdict;
         }
         boolean endsHere = span.contains(name.groundKey(step.getCell()));
         if (row != null && Rows.version(row, 0) < step.getVersion()) {

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 record ConflictCheck(Cluster cluster, ClientOptions options, Scope.Group reads) {
     static void narrow(PendingWrite pending) {
         ByteString where = pending.write.extras.where().toWire();
-        if (pending.narrowedWhere == null && OldFields.hasAlternatives(where)) {
+        if (pending.narrowedWhere == null && OldFields.hasAlternatives(where) && pending.whyTooNew() == null) {
             pending.narrowedWhere = OldFields.withoutAlternatives(where, ByteString.EMPTY);
         }
     }

@@ -12,7 +12,9 @@ import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -167,10 +169,24 @@ public final class Writer implements Lanes.Owner {
             } else {
                 delayed.add(pending);
             }
+        } else if (cluster.feed.clusterVersion() < Protocol.SINCE_0_5 && pending.whyTooNew() != null) {
+            holdBack(pending, now);
         } else if (pending.tour != null) {
             tour(pending, pending.tour, route, now);
         } else {
             lanes.add(pending, route, now);
+        }
+    }
+
+    /** A server of 0.4.0 would refuse the writes that share its request too. It waits a little, since the client may not have heard of the upgrade. */
+    private void holdBack(PendingWrite pending, long now) {
+        long waitedNanos = options.timeout().toNanos() - (pending.deadlineNanos - now);
+        if (cluster.feed.clusterVersion() == 0
+                || waitedNanos < options.timeout().toNanos() / 16) {
+            cluster.feed.refresh();
+            delayed.add(pending);
+        } else {
+            refuse(pending, Wire.failure(Failure.Code.INVALID, String.valueOf(pending.whyTooNew())));
         }
     }
 
@@ -285,7 +301,13 @@ public final class Writer implements Lanes.Owner {
         if (!result.hasFailure()) {
             cluster.outages.served(pending.homeKey());
             resends.answered(peer, pending);
-            order.finish(pending, new Outcome(result.getVersion(), result.getExisted(), null));
+            order.finish(
+                    pending,
+                    new Outcome(
+                            result.getVersion(),
+                            result.getExisted(),
+                            null,
+                            Increments.fields(result.getFieldsAfter())));
             return;
         }
         Failure failure = result.getFailure();

@@ -81,6 +81,12 @@ final class Forwarding {
 
     /** The step's origin has answered with the one that is to go on in its place. */
     void forward(Step step, Change next) {
+        if (step.sender() instanceof Inspector inspector) {
+            if (inspector.isWaiting()) {
+                inspector.shown(next.getAttributes());
+            }
+            return;
+        }
         // The map may not have known that the patch leads out of its range.
         Move move = step.sender() instanceof Move known ? known : new Move(step);
         move.release();

@@ -1,5 +1,6 @@
 package dev.meander.server.home.state;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,18 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     private static final int RECEIPT_BYTES = 25;
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
+    private static final int WITH_FIELDS = 4;
     private static final byte DEADLINE = 0x40;
 
-    /** A client's last write of this name and how it went. It expires when its home has forgotten its version and its stamp. */
-    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {
+    /** A client's last write of this name and how it went. It expires when its home has forgotten its version and its stamp.
+     *
+     * @param fields those that an add has left, which its retry must be told too. If any, they are stored last, after their length.
+     */
+    public record Receipt(long client, long stamp, long version, boolean existed, boolean conflict, ByteString fields) {
+        public Receipt(long client, long stamp, long version, boolean existed, boolean conflict) {
+            this(client, stamp, version, existed, conflict, ByteString.EMPTY);
+        }
+
         /** The version at which one expires. */
         static long lapse(long stamp, long version) {
             return stamp < version ? version : Math.min(stamp, Long.MAX_VALUE - 1) + 1;
@@ -53,24 +62,31 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
                     bytes.getLong(),
                     bytes.getLong(),
                     (flags & EXISTED) != 0,
-                    (flags & CONFLICT) != 0));
+                    (flags & CONFLICT) != 0,
+                    (flags & WITH_FIELDS) == 0 ? ByteString.EMPTY : ByteString.copyFrom(bytes, bytes.getShort())));
         }
         return new HomeRow(cell, version, deadline, receipts);
     }
 
     public byte[] encode() {
-        ByteBuffer bytes = ByteBuffer.allocate(
-                        FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES) + receipts.size() * RECEIPT_BYTES)
-                .putLong(cell)
-                .putLong(version);
+        int size = FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES);
+        for (Receipt receipt : receipts) {
+            size += RECEIPT_BYTES + (receipt.fields.isEmpty() ? 0 : Short.BYTES + receipt.fields.size());
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(size).putLong(cell).putLong(version);
         if (deadline != 0) {
             bytes.put(DEADLINE).putLong(deadline);
         }
         for (Receipt receipt : receipts) {
-            bytes.put((byte) ((receipt.existed ? EXISTED : 0) | (receipt.conflict ? CONFLICT : 0)))
+            bytes.put((byte) ((receipt.existed ? EXISTED : 0)
+                            | (receipt.conflict ? CONFLICT : 0)
+                            | (receipt.fields.isEmpty() ? 0 : WITH_FIELDS)))
                     .putLong(receipt.client)
                     .putLong(receipt.stamp)
                     .putLong(receipt.version);
+            if (!receipt.fields.isEmpty()) {
+                receipt.fields.copyTo(bytes.putShort((short) receipt.fields.size()));
+            }
         }
         return bytes.array();
     }

@@ -435,7 +435,8 @@ public final class HomeState implements RangeState {
                 || (needsItem(write) && !exists)
                 || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
-        Receipt receipt = new Receipt(write.getClient(), write.getStamp(), version, exists, conflict);
+        Receipt receipt =
+                new Receipt(write.getClient(), write.getStamp(), version, exists, conflict, write.getFieldsAfter());
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
         if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
@@ -505,7 +506,7 @@ public final class HomeState implements RangeState {
 
     private static boolean needsItem(Write write) {
         return write.getIfPresent()
-                || !write.getWhere().isEmpty()
+                || (!write.getWhere().isEmpty() && !write.getPatch().getUpsert())
                 || (write.hasPatch() && !write.getPatch().getOrInsert());
     }
 
@@ -563,7 +564,7 @@ public final class HomeState implements RangeState {
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
                 .map(r -> r.version() == again.getVersion()
-                        ? new Receipt(r.client(), r.stamp(), version, r.existed(), false)
+                        ? new Receipt(r.client(), r.stamp(), version, r.existed(), false, r.fields())
                         : r)
                 .toList();
         HomeRow next = dropped
@@ -647,7 +648,9 @@ public final class HomeState implements RangeState {
                     : "the item does not exist";
             return result.setFailure(Wire.failure(Failure.Code.CONFLICT, found)).build();
         }
-        return result.setVersion(receipt.version()).build();
+        return result.setVersion(receipt.version())
+                .setFieldsAfter(receipt.fields())
+                .build();
     }
 
     private static Decision refusal(Failure.Code code, String message) {

@@ -1,9 +1,13 @@
 package dev.meander.server.home.state;
 
+import com.google.protobuf.ByteString;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of one page, in a hash table by the address of their row. Most rows have none, so they lie apart, where
@@ -19,6 +23,7 @@ final class PageReceipts {
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
     private static final int FLAG_BITS = 2;
+    private static final int MAP_ENTRY_BYTES = 100;
     private static final double FULL_LOAD = 0.85;
     private static final double FRESH_LOAD = 0.6;
 
@@ -31,6 +36,10 @@ final class PageReceipts {
     /** Client, stamp and version. */
     private long[] fields;
 
+    /** The item's fields, for the few receipts that have any, by their versions. Null while there are none. */
+    private @Nullable Map<Long, ByteString> itemFields;
+
+    private int itemFieldBytes;
     private int count;
     /** No receipt expires at a lower version. */
     private long oldest = Long.MAX_VALUE;
@@ -45,7 +54,7 @@ final class PageReceipts {
     }
 
     int memoryBytes() {
-        return heads.length * (Integer.BYTES + FIELDS * Long.BYTES);
+        return heads.length * (Integer.BYTES + FIELDS * Long.BYTES) + itemFieldBytes;
     }
 
     /** Reads where this row's receipts would lie, and returns something that depends on it. */
@@ -86,6 +95,9 @@ final class PageReceipts {
     }
 
     void replace(int row, List<Receipt> receipts) {
+        for (int place = itemFields == null ? -1 : first(row); place >= 0; place = find(row, next(place))) {
+            forgetItemFields(place);
+        }
         int used = 0;
         for (int place = first(row); place >= 0; place = find(row, next(place))) {
             set(place, row, used < receipts.size() ? receipts.get(used++) : BLANK);
@@ -135,6 +147,7 @@ final class PageReceipts {
             heads[place] = 0;
             if (head != 0 && lapse(place) <= forgotten) {
                 losers[dropped++] = row(head);
+                forgetItemFields(place);
             } else if (head != 0) {
                 oldest = Math.min(oldest, lapse(place));
                 enter(head, fields, place);
@@ -155,7 +168,23 @@ final class PageReceipts {
                 fields[FIELDS * place + 1],
                 version(place),
                 (heads[place] & EXISTED) != 0,
-                (heads[place] & CONFLICT) != 0);
+                (heads[place] & CONFLICT) != 0,
+                itemFields == null ? ByteString.EMPTY : itemFields.getOrDefault(version(place), ByteString.EMPTY));
+    }
+
+    private void keepItemFields(Receipt receipt) {
+        itemFields = itemFields == null ? new HashMap<>() : itemFields;
+        // They may share their bytes with a whole entry of the log.
+        itemFields.put(receipt.version(), ByteString.copyFrom(receipt.fields().asReadOnlyByteBuffer()));
+        itemFieldBytes += MAP_ENTRY_BYTES + receipt.fields().size();
+    }
+
+    private void forgetItemFields(int place) {
+        if (itemFields != null) {
+            ByteString gone = itemFields.remove(version(place));
+            itemFieldBytes -= gone == null ? 0 : MAP_ENTRY_BYTES + gone.size();
+            itemFields = itemFields.isEmpty() ? null : itemFields;
+        }
     }
 
     private void set(int place, int row, Receipt receipt) {
@@ -163,6 +192,9 @@ final class PageReceipts {
         fields[FIELDS * place] = receipt.client();
         fields[FIELDS * place + 1] = receipt.stamp();
         fields[FIELDS * place + 2] = receipt.version();
+        if (!receipt.fields().isEmpty()) {
+            keepItemFields(receipt);
+        }
         oldest = Math.min(oldest, lapse(place));
     }
 

@@ -11,12 +11,15 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.TooLargeException;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.link.GroundCaller;
+import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.HomeState.Pending;
@@ -36,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ItemWrite implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
+
+    private static final Failure TOO_MANY_FIELDS = Wire.failure(
+            Failure.Code.TOO_LARGE,
+            "the patch would leave the item with more than " + Attributes.MAX_FIELDS + " fields");
 
     private final HomeLeader home;
     final ItemName name;
@@ -65,8 +72,11 @@ final class ItemWrite implements GroundCaller.Sender {
     /** Of the item before a write that needs an inspection. */
     private long originVersion;
 
-    /** What the ground has said against the write. */
-    private StepReply.Result verdict = StepReply.Result.DONE;
+    /** Whether the item's fields rule the write out. */
+    private boolean unmet;
+
+    /** Why, if not by its conditions. */
+    private @Nullable Failure objection;
 
     ItemWrite(HomeLeader home, ItemName name) {
         this.home = home;
@@ -95,7 +105,8 @@ final class ItemWrite implements GroundCaller.Sender {
         proposed = false;
         pending = null;
         departing = false;
-        verdict = StepReply.Result.DONE;
+        unmet = false;
+        objection = null;
         waitingNanos = home.services.loop().nanos();
         if (next.write().getTtlMs() > 0) {
             home.time.await(() -> admit(next), failure -> {
@@ -140,6 +151,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
     private static boolean needsInspection(Write write) {
         return !write.getWhere().isEmpty()
+                || !write.getPatch().getAdd().isEmpty()
                 || (write.hasPatch() && !write.getAttributes().isEmpty());
     }
 
@@ -147,7 +159,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private void inspect(long origin) {
         Write write = write();
         if (origin == HomeRow.NOWHERE || !needsInspection(write)) {
-            home.log.add(this);
+            log(ByteString.EMPTY);
             return;
         }
         inspection = new Inspection(name.groundKey(origin));
@@ -157,9 +169,28 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setCell(origin)
                 .setVersion(originVersion)
                 .setCheck(write.getWhere())
+                .setShowAttributes(!write.getPatch().getAdd().isEmpty())
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
         home.ground.send(inspection.key, step, inspection);
+    }
+
+    /** A patch that adds is logged with its sums, so that its steps can be repeated. */
+    private void log(ByteString attributes) {
+        if (!unmet && !write().getPatch().getAdd().isEmpty()) {
+            try {
+                request = new Request(
+                        name,
+                        Increments.resolve(write(), attributes),
+                        requireNonNull(request).reply());
+            } catch (IllegalArgumentException e) {
+                unmet = true;
+                objection = e instanceof TooLargeException
+                        ? TOO_MANY_FIELDS
+                        : Wire.failure(Failure.Code.CONFLICT, String.valueOf(e.getMessage()));
+            }
+        }
+        home.log.add(this);
     }
 
     /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
@@ -198,9 +229,7 @@ final class ItemWrite implements GroundCaller.Sender {
         passed(ServerStage.HOME_QUEUE);
         proposed = true;
         // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
-        return verdict == StepReply.Result.DONE
-                ? write()
-                : write().toBuilder().setUnmet(true).clearValue().build();
+        return unmet ? write().toBuilder().setUnmet(true).clearValue().build() : write();
     }
 
     Write write() {
@@ -215,14 +244,10 @@ final class ItemWrite implements GroundCaller.Sender {
         } else {
             home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
             WriteResult result = decision.result();
-            boolean crowded = verdict == StepReply.Result.TOO_MANY_FIELDS
-                    && result.getFailure().getCode() == Failure.Code.CONFLICT;
+            boolean conflict = result.getFailure().getCode() == Failure.Code.CONFLICT;
             finish(
-                    crowded
-                            ? failed(Wire.failure(
-                                    Failure.Code.TOO_LARGE,
-                                    "the patch would leave the item with more than " + Attributes.MAX_FIELDS
-                                            + " fields"))
+                    conflict && objection != null
+                            ? result.toBuilder().setFailure(objection).build()
                             : result);
         }
     }
@@ -258,7 +283,13 @@ final class ItemWrite implements GroundCaller.Sender {
                 current.arrived = true;
                 passed(ServerStage.HOME_STEPS);
                 home.log.done(place());
-                finish(current.result(existed));
+                WriteResult saved = current.result(existed);
+                finish(
+                        request == null || write().getFieldsAfter().isEmpty()
+                                ? saved
+                                : saved.toBuilder()
+                                        .setFieldsAfter(write().getFieldsAfter())
+                                        .build());
             }
             // Only a newer leader can have gone further, and it does so only when this change is done.
             default -> home.end();
@@ -334,7 +365,7 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    private final class Inspection implements GroundCaller.Sender {
+    private final class Inspection implements Inspector {
         final Key key;
 
         Inspection(Key key) {
@@ -349,13 +380,25 @@ final class ItemWrite implements GroundCaller.Sender {
 
         @Override
         public void stepped(StepReply.Result result, long floor) {
+            answered(result, ByteString.EMPTY);
+        }
+
+        @Override
+        public void shown(ByteString attributes) {
+            answered(StepReply.Result.DONE, attributes);
+        }
+
+        private void answered(StepReply.Result result, ByteString attributes) {
             inspection = null;
-            // What a dropped item held says nothing about a write that finds no item.
-            verdict = home.state.isDropped(name, originVersion) ? StepReply.Result.DONE : result;
-            if (result == StepReply.Result.SUPERSEDED && !home.state.isDropped(name, originVersion)) {
+            if (home.state.isDropped(name, originVersion)) {
+                // What a dropped item held says nothing about a write that finds no item.
+                log(ByteString.EMPTY);
+            } else if (result == StepReply.Result.SUPERSEDED) {
                 home.end();
             } else {
-                home.log.add(ItemWrite.this);
+                unmet = result != StepReply.Result.DONE;
+                objection = result == StepReply.Result.TOO_MANY_FIELDS ? TOO_MANY_FIELDS : null;
+                log(attributes);
             }
         }
     }

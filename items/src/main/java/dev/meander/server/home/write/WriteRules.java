@@ -3,6 +3,7 @@ package dev.meander.server.home.write;
 import dev.meander.geo.Geo;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
+import dev.meander.protocol.Increments;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Write;
 
@@ -19,6 +20,12 @@ final class WriteRules {
             Attributes.check(write.getAttributes().toByteArray(), write.hasPatch());
         }
         Filter.of(write.getWhere());
+        if (!write.getPatch().getAdd().isEmpty()) {
+            Increments.check(write.getPatch().getAdd(), write.getAttributes());
+        }
+        if (!write.getFieldsAfter().isEmpty()) {
+            throw new IllegalArgumentException("only a server sets fields_after");
+        }
         if (write.getTtlMs() < 0 || write.getTtlMs() > RequestLimits.MAX_TTL.toMillis()) {
             throw new IllegalArgumentException(RequestLimits.TTL_RULE);
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.state.HomeRow.Receipt;
@@ -84,7 +85,12 @@ class HomeTableTest {
                     List<Receipt> receipts = new ArrayList<>();
                     for (int left = random.nextInt(4); left > 0; left--) {
                         receipts.add(new Receipt(
-                                random.nextLong(), version, ++version, random.nextBoolean(), random.nextBoolean()));
+                                random.nextLong(),
+                                version,
+                                ++version,
+                                random.nextBoolean(),
+                                random.nextBoolean(),
+                                ByteString.copyFromUtf8(version % 5 == 0 ? "sums " + version : "")));
                     }
                     long deadline = cell % 3 == 0 && seed > 1 ? 1 + random.nextInt(1000) : 0;
                     HomeRow row = new HomeRow(cell, ++version, deadline, receipts);
