@@ -1,6 +1,7 @@
 package dev.meander.placement;
 
 import dev.meander.wire.Order;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -15,6 +16,10 @@ import java.util.List;
 final class Crowds {
     /** A server is short if it has no room for its crowds to grow by this share. */
     private static final double GROWTH = 0.4;
+    /** The same for a crowd that is new. It may go on growing while it is moved, and a copy is the dearer the later it is made. */
+    private static final double RISING_GROWTH = 1;
+    /** A piece with less than this share of the heaviest one's work is only popular ground that the same server holds. */
+    private static final double LEAST_PIECE = 0.1;
     /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
     private static final double LEAST_GAP = 0.15;
     /** A taker ends up with at most this share of the crowds that the giver had, so that noise cannot undo the step. */
@@ -32,6 +37,8 @@ final class Crowds {
     private final double[] loads;
     /** By server: the same for the part of their searches that every further server would repeat. */
     private final double[] repeated;
+    /** By server: the share of it that its crowds may yet need. */
+    private final double[] growth;
     /** By server: how busy it is, or will be after this round's moves. */
     private final double[] busy;
 
@@ -43,6 +50,7 @@ final class Crowds {
         unsettled = new boolean[sites.all.size()];
         loads = new double[sites.all.size()];
         repeated = new double[sites.all.size()];
+        growth = new double[sites.all.size()];
         busy = new double[sites.all.size()];
         ground.pieces.forEach(this::note);
         sites.all.forEach(site -> busy[site.index] = Math.max(busy[site.index], site.busy));
@@ -54,11 +62,12 @@ final class Crowds {
             busy[site.index] += load;
             if (piece.isCrowded()) {
                 loads[site.index] += load;
+                growth[site.index] += (piece.isRising() ? RISING_GROWTH : GROWTH) * load;
                 repeated[site.index] +=
                         policy.load(new Traffic(0, piece.state.load().getRepeatedMicros()), site.cores);
             }
         }
-        boolean moving = piece.busy || !piece.arrived() || piece.state.movedMillis() < MEASURE_MILLIS;
+        boolean moving = piece.changing || !piece.arrived() || piece.state.movedMillis() < MEASURE_MILLIS;
         if (piece.isBeingMeasured() || (moving && (piece.isCrowded() || piece.isNew()))) {
             piece.goal.forEach(site -> unsettled[site.index] = true);
             // The servers that it has left are those of the other half, which is beside it.
@@ -80,18 +89,21 @@ final class Crowds {
         return load > repeated[site.index]
                 && !site.silent()
                 && !unsettled[site.index]
-                && busy[site.index] + GROWTH * load > 1;
+                && busy[site.index] + growth[site.index] > 1;
     }
 
     private void halve(Site site) {
-        List<Piece> crowd = ground.heldBy(site).stream()
-                .filter(Piece::isCrowded)
+        List<Piece> crowded =
+                ground.heldBy(site).stream().filter(Piece::isCrowded).toList();
+        Piece heaviest = Collections.max(crowded, Comparator.comparingDouble(Piece::work));
+        List<Piece> crowd = crowded.stream()
+                .filter(piece -> piece.work() >= LEAST_PIECE * heaviest.work())
                 .sorted(Comparator.comparingInt(piece -> piece.index))
                 .toList();
         List<Piece> half = lighterHalf(crowd, site);
         double busiestTaker = busy[site.index] - LEAST_GAP;
         if (load(half, site) < (1 - MOST_TAKEN) * loads[site.index]) {
-            crowd.stream().max(Comparator.comparingDouble(Piece::work)).ifPresent(this::split);
+            split(heaviest);
         } else if (handOver(half, site, busiestTaker)) {
             // The other replicas go too, or they would soon be short themselves, and each cut the crowd differently.
             half.stream()
@@ -104,7 +116,7 @@ final class Crowds {
 
     /** Of the most even cut along the curve. */
     private List<Piece> lighterHalf(List<Piece> crowd, Site site) {
-        double whole = loads[site.index];
+        double whole = load(crowd, site);
         double before = 0;
         int cut = 0;
         for (Piece piece : crowd) {

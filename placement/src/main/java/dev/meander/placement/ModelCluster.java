@@ -73,6 +73,7 @@ public final class ModelCluster {
     private final NavigableMap<Key, Range> ranges = new TreeMap<>();
     private final Map<Long, Range> byId = new HashMap<>();
     private Function<Span, RangeLoad> traffic = span -> RangeLoad.getDefaultInstance();
+    private UnaryOperator<RangeState> reports = UnaryOperator.identity();
     private double itemsPerCell;
     private @Nullable Forecast forecast;
     private Memory memory = Memory.NONE;
@@ -129,6 +130,11 @@ public final class ModelCluster {
         this.traffic = traffic;
         memory = memory.roused();
         ranges.values().forEach(range -> range.load = null);
+    }
+
+    /** Changes what the planner is told of each range. */
+    void setReports(UnaryOperator<RangeState> reports) {
+        this.reports = reports;
     }
 
     public void setForecast(@Nullable Forecast forecast) {
@@ -212,6 +218,7 @@ public final class ModelCluster {
                     (rounds - Math.max(range.cutRound, range.warmRound)) * ROUND_MILLIS,
                     (rounds - range.movedRound) * ROUND_MILLIS));
         }
+        states.replaceAll(reports);
         return new ClusterState(List.copyOf(servers.values()), states, true, true, forecast);
     }
 

@@ -54,6 +54,9 @@ final class Piece {
     /** It takes no order in this round: it has one, is changing, or has no leader. */
     boolean busy;
 
+    /** Its members or its span are changing, or have been ordered to. A change of its leader does not count. */
+    final boolean changing;
+
     @Nullable
     Site arriving;
 
@@ -79,7 +82,8 @@ final class Piece {
         } else if (pending != null && pending.hasMove()) {
             expect(sites, pending.getMove().getAdd(), pending.getMove().getRemove());
         }
-        busy = pending != null || state.leader() == 0 || isChanging(range);
+        changing = isChanging(range) || (pending != null && !pending.hasLead());
+        busy = changing || pending != null || state.leader() == 0;
     }
 
     /**

@@ -9,9 +9,12 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.ModelCluster.Range;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Order;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
@@ -26,7 +29,9 @@ import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -516,6 +521,47 @@ class PlannerTest {
         assertThat(groups(cluster))
                 .as("groups of three, of each of which a search needs one server")
                 .hasSize(servers / 3);
+    }
+
+    private static RangeState with(RangeState range, Traffic usual, @Nullable Order pending) {
+        return new RangeState(
+                range.range(),
+                range.leader(),
+                range.load(),
+                range.lasting(),
+                usual,
+                0,
+                pending,
+                range.divisible(),
+                range.ageMillis(),
+                range.coldMillis(),
+                range.movedMillis());
+    }
+
+    @Test
+    void aCrowdIsHalvedThoughOneOfItsPiecesNeverHandsOverItsLead() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        fill(cluster, 30_000, 7000);
+        Key seat = new Key(CELLS[7050], 0);
+        cluster.setReports(range -> Wire.span(range.range()).contains(seat)
+                ? with(
+                        range,
+                        range.usual(),
+                        Order.newBuilder().setLead(range.leader()).build())
+                : range);
+        measure(cluster, hosts(cluster), () -> 1);
+        IntStream.range(0, Policy.COPIES).forEach(_ -> cluster.round());
+
+        assertThat(hosts(cluster)).hasSize(6);
+    }
+
+    @Test
+    void aRisingCrowdIsHalvedWhileItsServersHaveNoRoomForItToDouble() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        cluster.setReports(range -> with(range, Traffic.NONE, null));
+        fill(cluster, 30_000, 7000);
+
+        assertThat(hosts(cluster)).hasSize(6);
     }
 
     @Test

@@ -157,11 +157,14 @@ final class Surge {
         lightness = twists.contains("light") ? LIGHTNESS : 1;
         world = new World(seed, null);
         // A range is full with 4,000 bikes, or with the whole crowd, which has no values: about the real proportions.
-        // Its copy takes as long as that of a real one.
+        // A real crowd's rows are four times as large, and are copied four times as fast.
         Settings settings = new Settings(Map.of(
-                Setting.RANGE_MAX_BYTES.key, "550000",
-                Setting.SNAPSHOT_MB_PER_S.key, "3",
-                Setting.THREADS.key, twists.contains("one-core") ? "1" : "3"));
+                Setting.RANGE_MAX_BYTES.key,
+                "550000",
+                Setting.SNAPSHOT_MB_PER_S.key,
+                Integer.toString(16 / slowness),
+                Setting.THREADS.key,
+                twists.contains("one-core") ? "1" : "3"));
         cluster = new SimCluster(world, new SimNetwork(world, 4 << 20), settings, 3);
         List<Town> towns = Stream.generate(() -> new Town(world, Town.onEarth(world), 6000, 0))
                 .limit(servers)
@@ -253,6 +256,10 @@ final class Surge {
             Computer computer = machine.computer;
             computer.processor.setPrices((oneCore ? 130 : 50) * MICROS * slowness, oneCore ? 8 : 2);
             computer.processor.setLogPrice(oneCore ? 0 : 80L * slowness);
+            if (twists.contains("half-core")) {
+                // As on a machine of two cores, which the collector, the disk and the tunnel use too.
+                var _ = computer.processor.starve(2);
+            }
             computer.queryProcessor.setPrices(50 * MICROS * slowness, 2);
             computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS * slowness, oneCore ? 0 : 6);
         }

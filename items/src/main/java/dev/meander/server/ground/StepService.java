@@ -289,7 +289,10 @@ public final class StepService {
         public void accept(@Nullable Object result) {
             forwardedBytes -= heldBytes;
             passed(ServerStage.GROUND_COMMIT, proposedNanos);
-            answer(replica, calls, (StepReply.Builder) requireNonNull(result));
+            StepReply.Builder reply = (StepReply.Builder) requireNonNull(result);
+            replicas.loadEstimator.stepsCompleted(
+                    replica, reply.getResultsCount(), services.loop().nanos() - proposedNanos);
+            answer(replica, calls, reply);
         }
 
         void lost() {

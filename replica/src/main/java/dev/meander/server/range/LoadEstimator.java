@@ -60,6 +60,9 @@ public final class LoadEstimator {
     /** Entries that are more frequent than this gather too little to be worth a wait. */
     private static final long LEAST_ENTRY_PERIOD_MILLIS = 8;
 
+    /** A second, in one range. Load that is high everywhere leaves a crowd nowhere to go. */
+    private static final double LEAST_CROWD_WRITES = 1000;
+
     private static final int ENTRIES_PER_REST = 3;
 
     private final Services services;
@@ -74,6 +77,7 @@ public final class LoadEstimator {
     private final List<AtomicDouble> queryThreads = new ArrayList<>();
     private final Queue<Double> periods = EvictingQueue.create(LASTING_PERIODS);
 
+    private final CrowdDelay crowdDelay = new CrowdDelay();
     private long tickNanos;
     private long periodNanos;
     /** Of recent ticks. It shows a loop that waits for its core, which its own processor time does not. */
@@ -138,9 +142,16 @@ public final class LoadEstimator {
         return busy;
     }
 
-    /** The least that the busiest of its loop, its query threads and its network has had to do in the last two seconds. */
+    /** The least that the busiest of its loop, its query threads and its network has had to do in the last two seconds, or more if a crowd's steps wait. */
     public double lastingBusy() {
-        return Collections.min(periods);
+        return Math.max(Collections.min(periods), crowdDelay.busy());
+    }
+
+    /** An entry with so many steps has taken so long to be complete. */
+    public void stepsCompleted(Replica replica, int steps, long nanos) {
+        if (traffic(replica).writes() > LEAST_CROWD_WRITES && !residency.isImporting()) {
+            crowdDelay.completed(steps, nanos);
+        }
     }
 
     /** Counts this thread's work from now on. */
@@ -253,6 +264,7 @@ public final class LoadEstimator {
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
+            crowdDelay.endPeriod(nowNanos - periodNanos, 2 * distanceNanos);
             periodNanos = nowNanos;
             busy = Math.max(meter.getAsDouble(), lateShare);
             double queued = queueNanos();
