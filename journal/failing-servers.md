@@ -69,4 +69,8 @@ Six real servers shared a core with 40 busy loops for 35 s, on a machine that wa
 | Now | 9 | 1 | 7 | 1,509 |
 | Now, with `lease.ms=2000` | 40 | 7 | 16 | 1,807 |
 
-So the shorter lease is not what moves leaders there; stragglers are. **A machine that starves all its servers can still make one step aside.** Asking for a second of evidence would lessen that, and was not tried.
+So the shorter lease is not what moves leaders there; stragglers are. **A machine that starves all its servers can still make one step aside.** Asking for a second of evidence would lessen that, but [refuses writes](bulk-inserts.md#on-machines-of-two-cores).
+
+On 24 machines of two cores, servers starved themselves. Those that held a crowd stepped aside six or seven times each, while their own process had 0.8 to 1.1 cores and the network's tunnel most of the rest. The crowd went along with the leads.
+So a pass now counts only if the loop got under a third of it. The third comes from those figures: the loop is about 60% of the process. In one run of four real servers, a server still stepped aside beside 3, 6 or 24 busy loops on its two cores,
+and when stopped for 30 ms of every 40. What the rule gains under a crowd has not been measured by itself.

@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
 final class Starvation {
     private static final long LEAST_DELAY_NANOS = 10_000_000;
     private static final int TIMES_THE_PEERS = 5;
+    /** On two cores, a server's own network, disk and collector leave its loop more than this. Its leads would take that work along. */
+    private static final double FAIR_SHARE = 1 / 3.0;
 
     /** One pause, however long, makes no straggler. */
     private static final long MAX_SAMPLE_NANOS = 60_000_000;
@@ -51,8 +53,9 @@ final class Starvation {
             add(0);
         } else {
             // A loop does not sleep while it has a task.
-            long missedNanos = missedNanos();
-            loop.executeLast(() -> add(missedNanos() - missedNanos));
+            long beganNanos = loop.nanos();
+            long processorNanos = loop.processorNanos();
+            loop.executeLast(() -> addPass(loop.nanos() - beganNanos, loop.processorNanos() - processorNanos));
         }
         lastNanos = nowNanos;
 
@@ -73,8 +76,8 @@ final class Starvation {
         straggling = nowNanos - starvedNanos < HOLD_NANOS;
     }
 
-    private long missedNanos() {
-        return loop.nanos() - loop.processorNanos();
+    private void addPass(long nanos, long processorNanos) {
+        add(processorNanos < FAIR_SHARE * nanos ? nanos - processorNanos : 0);
     }
 
     private void add(long sampleNanos) {

@@ -43,6 +43,11 @@ class StarvationTest implements Loop {
     }
 
     @Test
+    void norIsSharingACoreWithItsOwnWork() {
+        assertThat(run(50, 200, 120, 0, 0)).isFalse();
+    }
+
+    @Test
     void onePauseIsNoStarvation() {
         run(1, 5000, 0, 0, 0);
         run(1, 5000, 5000, 0, 0);
