@@ -87,7 +87,27 @@ Late is 3 ms while the server has other callers, and 50 ms without. Every server
 
 The worst seconds were the last three, when each server loaded four ranges at once. Half of the processors had seemed a safe share, but these servers share theirs. Beside callers they now load one at a time.
 
-Replacements first skipped the queue, since the importer learned to send them singly. They now wait in it too, and the home turns them away unlogged. The rate also falls while a server is near to giving up its leads as starved, which took a fifth off the speed on eight crowded cores. Batches in which every row has a time to live are still not paced.
+Replacements first skipped the queue, since the importer learned to send them singly. They now wait in it too, and the home turns them away unlogged. The rate also falls while a server is far more starved than its peers. Batches in which every row has a time to live are still not paced.
+
+## On machines of two cores
+
+24 such servers took only 125,000 rows a second, which is the least pace. In 100 s they stepped aside as [starved](failing-servers.md#starved) 92 times, and over half of those began in a cycle of the collector. Each time moved all leads and unpacked the inserts
+in progress. Most of the spells were over within a second.
+
+| Option | Verdict |
+|---|---|
+| Always ask for 2 s of evidence | A server that is slowed fourfold under ordinary writes then has them refused (`GoodputScenarioTest`). |
+| **Ask for 10 s, only during an import** | Kept. An import has work to put off, so its pace falls meanwhile. |
+| **Slow the import only on a server that is five times worse off than its peers** | Kept. A fixed limit of 6 ms held every busy server back. |
+
+| | Rows a second | Stepped aside | Rows unpacked |
+|---|---|---|---|
+| 24 machines, before | 125,000 in the first 100 s | 92 in 100 s | 95,000 on one server, beside 265,000 packed |
+| After | about 540,000 | 0 | |
+| Four servers on two cores each of a busy machine, before | 55,000 | 15 | 352,000 of 5 million |
+| After | 94,000 | 0 | 0 |
+
+Each row is one run. In the last two, three busy loops took a server's cores for 1.5 s of every 10. The runs after also have the districts below, and other changes of the same hour, so the gains in speed are not those of this change alone.
 
 ## Towards 400 servers
 
@@ -103,3 +123,17 @@ Two billion items in 15 minutes are 5,600 a second for each server, which the le
 | | Packed | 11,900 | 0.48 | 0.20 |
 
 The packed runs had twice the rows in flight. At 400 servers a file in random order will cost nearly one call a row, and we expect it to be near the limit. One call for each server instead of each range, or sorting a million rows at the importer, would be the next step.
+
+Three more changes came from calculating that load with 100 importers. None was timed by itself.
+
+| Problem | Change |
+|---|---|
+| A batch waits for the slowest of about 200 servers. One of them is always a second late, which closed the importer's window to one batch. | What counts as slow grows with the cluster, up to 3 s. The window grows only while it is used. |
+| An insert that a slow home kept refusing was sent again until the timeout. All 16,000 rows of its batch were then in doubt, and the importer wrote singly until the homes had forgotten that. | In the last 4 s such an insert counts as refused, and only its rows are tried again, packed. |
+| The runs of `bench load` were strips across a city, so nearly every row would have been a step. | It loads compact districts of up to 200,000 items, much as an export is ordered. That helps no file in random order. |
+
+One call for each server was not built. The calls of one instant already share their packets.
+
+`NewItemFilter` stays. It is how a range on disk takes any new item, packed or single, so it is no second path.
+
+A restore goes as fast as an import. Three servers on eight cores of a busy machine restored 4 million items in 21.3 s, and imported them in 20.1 s, in one run. A loop took 2.8 µs a row, and a server wrote 1,000 bytes.

@@ -62,7 +62,15 @@ a zone was without power for 20 s. No call failed, and each search found the ite
 
 A tenth of the writes still probed, since a report interval of 2 s leaves the word slightly too old at its end. With the zone down, each live recorder had about 2,000 messages of pair reports a second.
 
-`sim/simulate layout 135 675000000 2` has as many items for each server as the full size. It made 13,044 ranges in 14 s and 5,525 moves, with the fullest server at 1.18 times the mean. The layout of two billion on 400 was not simulated.
+`sim/simulate layout 135 675000000 2` has as many items for each server as the full size. It made 13,044 ranges in 14 s and 5,525 moves, with the fullest server at 1.18 times the mean. Two billion on 400 made 37,257 ranges in 41 s and 30,194 moves, with the fullest at 1.17 and the control leader at 0.45 of a core. That run takes 15 minutes and a heap of 19 GB.
+
+## Two bursts at a zone's loss
+
+Both were found by reading the code, and their gains were not measured.
+
+- **The map.** A server fetched the changes of all ranges from three peers without a pause, and served as many, just as it had its elections to hold. With a whole map it now asks each peer for one page a tick. The bytes are the same, and take 5 s or more.
+- **Pair reports.** If three of the ten live recorders were a second late, a server reported to all, and then renewed with all for as long as the zone was down: 70,000 calls a second among 266 servers. Renewals now go only to the sample while that answers.
+  The others still hear of every change (`PairReporterTest`).
 
 ## What still grows
 
