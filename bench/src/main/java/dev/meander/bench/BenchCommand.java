@@ -14,6 +14,7 @@ import dev.meander.bench.traffic.Mix;
 import dev.meander.bench.traffic.Pace;
 import dev.meander.bench.traffic.Replay;
 import dev.meander.bench.traffic.Stadium;
+import dev.meander.bench.watch.WatchCommand;
 import dev.meander.bench.world.Shard;
 import dev.meander.bench.world.Stock;
 import dev.meander.bench.world.World;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Option;
             VerifyCommand.class,
             StreamCommand.class,
             FeedCommand.class,
+            WatchCommand.class,
             FloorCommand.class,
             PeersCommand.class,
             PlacementCommand.class

@@ -59,6 +59,18 @@ class BenchCommandTest {
     }
 
     @Test
+    void watchesAndFencesGiveExactlyTheEventsThatAreDue() {
+        for (String circles : List.of("--circles 50", "--circles 5000 --fences")) {
+            String options = "watch --json --movers 100 --rate 500 --warmup 0 --duration 2 --cluster " + cluster.dir()
+                    + " " + circles;
+            JsonNode figures = run(0, List.of(options.split(" ")));
+
+            assertThat(figures.get("events").asLong()).isGreaterThan(300);
+            assertThat(figures.get("wrong").asLong()).isZero();
+        }
+    }
+
+    @Test
     @Order(1) // It needs the layers to itself.
     void shardsRunTheMixAndLeaveTheDataAsItWasAndLostItemsAreNoticed() {
         String mix = "--items 4000 --rate 200 --warmup 1 --duration 2 --stadium --stadium-at 0 --stadium-ramp 1";

@@ -1,0 +1,2 @@
+/** {@code meander bench watch}: many watches or fences on a gateway, with every event checked. */
+package dev.meander.bench.watch;
