@@ -86,8 +86,8 @@ final class Audience {
         return ground;
     }
 
-    /** Puts the record of an item in the inbox of each watch that is due to get it. */
-    void deal(HistoryRecord record, long nowMillis) {
+    /** Puts the record of an item in the inbox of each watch that is due to get it, and adds those to the set. */
+    void deal(HistoryRecord record, long nowMillis, Set<Subscription> receivers) {
         Key key = record.key();
         long leaf = Cells.leaf(key.cell()).id();
         SharedRecord shared = null;
@@ -95,6 +95,9 @@ final class Audience {
             for (Subscription member : byCell.get(Cells.parent(leaf, Long.lowestOneBit(left)))) {
                 if (record.time() > member.time() && member.covering.contains(key)) {
                     shared = shared == null ? new SharedRecord(record, nowMillis) : shared;
+                    if (member.inbox.isEmpty()) {
+                        receivers.add(member);
+                    }
                     member.inbox.add(shared);
                 }
             }

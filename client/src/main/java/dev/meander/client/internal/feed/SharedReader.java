@@ -12,9 +12,12 @@ import dev.meander.protocol.HistoryRecord;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ final class SharedReader {
 
     /** A watch may join a reader that is so far behind it. An idle one reads once a second. */
     private static final long MAX_LEAD_NANOS = 2_000_000_000L;
+
+    /** How often the watches that get no records are brought up to date. */
+    private static final long SWEEP_NANOS = 500_000_000;
 
     /** The same for every reader, also where two names share their hash. */
     private static final Comparator<HistoryRecord> ORDER = HistoryRecord.ORDER.thenComparing(HistoryRecord::key);
@@ -57,9 +63,13 @@ final class SharedReader {
     /** They take part from the next round on. */
     private final List<Subscription> joining = new ArrayList<>();
 
+    /** The members that have records to take, or are yet to be ready. */
+    private Set<Subscription> busy = new LinkedHashSet<>();
+
+    private long sweptNanos;
     private FeedPosition lineage;
 
-    /** No watch is further behind. */
+    /** Every member has been dealt its records up to here. */
     private long time;
 
     /** How much time a round of a backlog is expected to take in, or 0 for all that there is. */
@@ -112,6 +122,7 @@ final class SharedReader {
     private void read(long news) {
         wait = null;
         joining.forEach(audience::add);
+        busy.addAll(joining);
         joining.clear();
         HistoryRequest request = feed.request(time)
                 .setDepartures(true)
@@ -139,7 +150,7 @@ final class SharedReader {
         long nowMillis = cluster.peers.timeMillis();
         for (HistoryRecord record : result.records) {
             if (record.isOfItem()) {
-                audience.deal(record, nowMillis);
+                audience.deal(record, nowMillis, busy);
             } else if (record.kind() == HistoryRecord.Kind.BREAK) {
                 audience.members().stream()
                         .filter(member -> record.time() > member.time() && member.covering.overlaps(record.span()))
@@ -150,18 +161,29 @@ final class SharedReader {
         window = result.full ? covered + covered / 8 : covered == window && !result.records.isEmpty() ? 2 * window : 0;
         time = result.through;
         stalled = false;
-        boolean due = !result.records.isEmpty() || time < result.newest;
         long now = cluster.loop.nanos();
-        for (Subscription member : audience.members()) {
+        if (now - sweptNanos > SWEEP_NANOS || pool.successorOf(this) != null) {
+            sweptNanos = now;
+            advance(audience.members(), now);
+        } else {
+            advance(busy, now);
+        }
+        boolean due = !result.records.isEmpty() || time < result.newest || !busy.isEmpty() || !joining.isEmpty();
+        joining.forEach(member -> time = Math.min(time, member.time()));
+        goOn(result, due);
+    }
+
+    private void advance(Collection<Subscription> members, long now) {
+        busy = new LinkedHashSet<>();
+        for (Subscription member : members) {
             if (member.scope.hasEnded() || !member.take(time)) {
                 audience.remove(member);
                 pool.suspend(member);
+            } else if (!member.isReady()) {
+                busy.add(member);
             }
             member.deliver(now);
-            due |= member.goal() > time;
         }
-        joining.forEach(member -> time = Math.min(time, member.time()));
-        goOn(result, due || !joining.isEmpty());
     }
 
     private void goOn(Interval last, boolean due) {
@@ -203,6 +225,7 @@ final class SharedReader {
     /** These members, and all that are joining. */
     private void handOver(List<Subscription> members) {
         members.forEach(audience::remove);
+        members.forEach(busy::remove);
         pool.regroup(members);
         pool.regroup(List.copyOf(joining));
         joining.clear();
@@ -212,7 +235,7 @@ final class SharedReader {
     private void failed(MeanderException error) {
         pool.ended(this);
         List<Subscription> members = audience.members();
-        boolean alone = members.size() == 1 && members.get(0).time() == time;
+        boolean alone = members.size() == 1 && members.get(0).time() <= time;
         if (alone || error.code() == ErrorCode.OVERLOADED || (stalled && error.code() == ErrorCode.UNAVAILABLE)) {
             members.forEach(member -> member.scope.fail(error));
         } else {

@@ -85,8 +85,8 @@ final class Subscription {
         return time;
     }
 
-    long goal() {
-        return goal;
+    boolean isReady() {
+        return goal == 0;
     }
 
     /** The part of its cursor that says of which history it is. */
