@@ -21,6 +21,7 @@ import dev.meander.client.Answer;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Search;
+import dev.meander.client.WatchEvent;
 import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import dev.meander.server.config.Setting;
@@ -114,6 +115,7 @@ final class DemoCommand extends Subcommand {
         }
         Result result;
         long found;
+        int misplaced;
         try (MeanderClient client = cluster.local.connect()) {
             step(2, "Loading " + number(items) + " check-ins, shops, bikes and lockers in " + CITIES + " cities");
             new Stock(world, Shard.WHOLE, List.of(client), line -> terminal().say("     " + line)).load();
@@ -135,7 +137,8 @@ final class DemoCommand extends Subcommand {
                     "Running " + number(rate) + " searches and writes a second, after " + WARM_UP_SECONDS
                             + " s of warm-up");
             terminal().say("     Ranges are scaled down to match: they split when far smaller and cooler than usual.");
-            DemoShow show = new DemoShow(terminal(), cluster, client, centre);
+            DemoWatch watch = new DemoWatch(client, Search.circle(centre.lat(), centre.lon(), 250));
+            DemoShow show = new DemoShow(terminal(), cluster, client, centre, watch);
             ClusterStatus before = client.status();
             result = new Bench(
                             List.of(client),
@@ -146,14 +149,15 @@ final class DemoCommand extends Subcommand {
                     .run(traffic, null)
                     .result();
             step(5, "What happened");
-            report(result, before, show);
+            misplaced = watch.finish();
+            report(result, before, show, watch, misplaced);
         }
         if (!exit) {
             invite(cluster.local, centre, map);
             new CountDownLatch(1).await();
         }
         Tally total = result.total();
-        return found == items && total.count(Count.WRONG) == 0 && total.count(Count.CHECKED) > 0
+        return found == items && misplaced == 0 && total.count(Count.WRONG) == 0 && total.count(Count.CHECKED) > 0
                 ? Exit.OK
                 : Exit.FAILED;
     }
@@ -175,7 +179,7 @@ final class DemoCommand extends Subcommand {
                         + String.join(" with ", answer.explain().servers()) + ".");
     }
 
-    private void report(Result result, ClusterStatus before, DemoShow show) {
+    private void report(Result result, ClusterStatus before, DemoShow show, DemoWatch watch, int misplaced) {
         ClusterStatus after = show.lastStatus();
         Tally total = result.total();
         if (json) {
@@ -183,6 +187,8 @@ final class DemoCommand extends Subcommand {
             figures.put("killed", show.victim());
             figures.put("splits", after.getSplits() - before.getSplits());
             figures.put("moves", after.getMoves() - before.getMoves());
+            figures.put("watch_enters", watch.count(WatchEvent.Type.ENTER));
+            figures.put("watch_wrong", misplaced);
             terminal().printJson(figures);
         } else {
             List.of(
@@ -198,6 +204,10 @@ final class DemoCommand extends Subcommand {
                             "Meanwhile  " + (after.getSplits() - before.getSplits()) + " splits, "
                                     + (after.getMoves() - before.getMoves()) + " moves of a replica, and "
                                     + show.victim() + " killed and restarted.",
+                            "Watched    the stadium: " + number(watch.count(WatchEvent.Type.ENTER)) + " enters, "
+                                    + number(watch.count(WatchEvent.Type.UPDATE)) + " updates and "
+                                    + number(watch.count(WatchEvent.Type.LEAVE))
+                                    + " leaves. They and a search differ in " + number(misplaced) + " items.",
                             "Checked    " + number(total.count(Count.CHECKED))
                                     + " answers against the record of what was written: "
                                     + terminal()
@@ -219,9 +229,23 @@ final class DemoCommand extends Subcommand {
                   %s
                   ./meander status --cluster %s
                   ./meander near %s %s 2km --layer bikes --limit 5 --cluster %s
+                  ./meander watch --circle %s %s 100m --layer bikes --cluster %s
                   curl '%s/v1/near?lat=%s&lon=%s&radius_m=2000&layer=bikes&limit=5'
                   redis-cli -u redis://%s GEOSEARCH bikes FROMLONLAT %s %s BYRADIUS 2 km ASC COUNT 5""".formatted(
-                map, cluster.dir(), lat, lon, cluster.dir(), cluster.http(), lat, lon, cluster.resp(), lon, lat));
+                        map,
+                        cluster.dir(),
+                        lat,
+                        lon,
+                        cluster.dir(),
+                        lat,
+                        lon,
+                        cluster.dir(),
+                        cluster.http(),
+                        lat,
+                        lon,
+                        cluster.resp(),
+                        lon,
+                        lat));
     }
 
     private void open(String url) {

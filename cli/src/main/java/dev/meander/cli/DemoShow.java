@@ -8,6 +8,7 @@ import dev.meander.bench.report.Tally.Spread;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
+import dev.meander.client.WatchEvent;
 import dev.meander.geo.Position;
 import dev.meander.wire.ClusterStatus;
 import java.util.Comparator;
@@ -22,19 +23,21 @@ final class DemoShow {
 
     private static final int KILL_AT = 21;
     private static final int RESTART_AT = 28;
-    private static final String ROW = "  %4s %9s %7s %8s %8s  %-10s %9s %7s %8s";
+    private static final String ROW = "  %4s %9s %7s %8s %8s  %-10s %9s %7s %9s %8s";
 
     private final Terminal terminal;
     private final DemoCluster cluster;
     private final MeanderClient client;
     private final Position stadium;
+    private final DemoWatch watch;
     private ClusterStatus status;
     private List<Long> stadiumRanges = List.of();
     private CompletableFuture<Void> restart = CompletableFuture.completedFuture(null);
     private String victim = "";
     private boolean victimMissed;
 
-    DemoShow(Terminal terminal, DemoCluster cluster, MeanderClient client, Position stadium) {
+    DemoShow(Terminal terminal, DemoCluster cluster, MeanderClient client, Position stadium, DemoWatch watch) {
+        this.watch = watch;
         this.terminal = terminal;
         this.cluster = cluster;
         this.client = client;
@@ -59,9 +62,19 @@ final class DemoShow {
         if (second == 0) {
             terminal.say(terminal.styled(
                     "faint",
-                    ROW.formatted("", "searches", "writes", "search", "search", "", "write", "failed", "ranges at")));
+                    ROW.formatted(
+                            "",
+                            "searches",
+                            "writes",
+                            "search",
+                            "search",
+                            "",
+                            "write",
+                            "failed",
+                            "ranges at",
+                            "items in")));
             terminal.say(terminal.styled(
-                    "faint", ROW.formatted("", "", "", "p50 ms", "p99 ms", "", "p99 ms", "", "stadium")));
+                    "faint", ROW.formatted("", "", "", "p50 ms", "p99 ms", "", "p99 ms", "", "stadium", "a watch")));
         }
         ClusterStatus before = status;
         look();
@@ -110,7 +123,8 @@ final class DemoShow {
                 terminal.styled(p99 < 10 ? "green" : p99 < 100 ? "yellow" : "red", bar),
                 decimal(tally.millis(Spread.WRITE, 99), 1),
                 number(tally.errors()),
-                stadiumRanges.size());
+                stadiumRanges.size(),
+                number(watch.count(WatchEvent.Type.ENTER) - watch.count(WatchEvent.Type.LEAVE)));
         String news = news(status.getSplits() - before.getSplits(), "split")
                 + news(status.getMoves() - before.getMoves(), "move")
                 + news(status.getMerges() - before.getMerges(), "merge");
