@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sun.management.OperatingSystemMXBean;
 import dev.meander.files.OwnerOnly;
+import dev.meander.server.config.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -114,13 +115,14 @@ final class Jvm {
         return "-Xmx" + Math.clamp((machine >> 20) / 2 / sharers, 192, 16 << 10) + "m";
     }
 
-    /** Left alone, each of several servers would start collectors and compilers for the whole machine. */
+    /** Left alone, each of several servers would start collectors, compilers and query threads for the whole machine. */
     static List<String> threadFlags(int servers) {
         int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / servers);
         return List.of(
                 "-XX:ParallelGCThreads=" + Math.min(cores, 8),
                 "-XX:ConcGCThreads=" + Math.ceilDiv(Math.min(cores, 8), 4),
-                "-XX:CICompilerCount=" + Math.min(cores, 4));
+                "-XX:CICompilerCount=" + Math.min(cores, 4),
+                "-D" + Settings.MOST_QUERY_THREADS + "=" + (cores - 1));
     }
 
     /** For a server with these other flags, by the rule of the {@code meander} script. */

@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** The value of every {@link Setting}. */
 public final class Settings {
+    /** A system property, by which a local cluster keeps each server to its share of the cores. */
+    public static final String MOST_QUERY_THREADS = "meander.most-query-threads";
+
     /** Dropping a layer loads each range whole, so a range splits before it takes too much of that. */
     private static final int MIN_RANGES_IN_MEMORY = 8;
 
@@ -86,10 +89,12 @@ public final class Settings {
         return heap;
     }
 
-    /** Threads for searches beside the loop. By default one core is left to the disk and the collector. */
+    /** Threads for searches beside the loop. By default a third core is left to the disk and the collector. */
     public int queryThreads() {
         int threads = (int) get(Setting.THREADS);
-        return threads > 0 ? threads - 1 : Math.max(0, Runtime.getRuntime().availableProcessors() - 2);
+        int processors = Runtime.getRuntime().availableProcessors();
+        int suited = processors <= 2 ? processors - 1 : processors - 2;
+        return threads > 0 ? threads - 1 : Math.min(suited, Integer.getInteger(MOST_QUERY_THREADS, suited));
     }
 
     /** Threads that apply entries, the loop among them. A round seldom has work for more than four. */
