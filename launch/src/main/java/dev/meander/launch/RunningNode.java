@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.Security;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.StageTimes;
 import dev.meander.server.Node;
@@ -225,6 +226,11 @@ final class RunningNode implements Node.Owner, AutoCloseable {
     @Override
     public SetAside setAside() {
         return setAside;
+    }
+
+    @Override
+    public void prepareQueryThread(Loop thread) {
+        var _ = TimeSlice.shorten(thread);
     }
 
     @Override

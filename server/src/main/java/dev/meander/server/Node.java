@@ -68,6 +68,9 @@ public final class Node {
             return SetAside.NONE;
         }
 
+        /** Is given each query thread as it starts. */
+        default void prepareQueryThread(Loop thread) {}
+
         default CallMonitor callMonitor() {
             return CallMonitor.NONE;
         }
@@ -80,6 +83,7 @@ public final class Node {
     private final NodeConfig config;
     private final Loop loop;
     private final Network network;
+    private final Owner owner;
     private final Services services;
     private final Replicas replicas;
     private final NodeHost host;
@@ -108,6 +112,7 @@ public final class Node {
         this.config = config;
         this.loop = loop;
         this.network = network;
+        this.owner = owner;
         Disk.Recovered recovered = disk.recover();
         SavedState saved = SavedState.read(recovered, loop.random());
         ClusterMap map = new ClusterMap(loop.random().nextLong());
@@ -285,6 +290,7 @@ public final class Node {
 
     /** The handler runs on that thread. */
     private Link.Handler serveReadsOn(Loop thread) {
+        owner.prepareQueryThread(thread);
         QueryService service = queries.serviceOn(thread, () -> 0);
         return (link, message) -> {
             Caller reply = requestChecks.admit(link, message);
