@@ -113,14 +113,14 @@ public final class LeaseHolder {
     public boolean tick(long nowNanos, long tick) {
         readMicros.update(nowNanos);
         boolean renewed = renew(nowNanos);
-        // The same ticks for all of a server's replicas, so that their asks share messages.
+        // The same ticks for all of a server's replicas, so that their asks and reports share messages.
         boolean due = tick % intervals.beat() == 0;
         long remainingNanos = lease.endNanos - nowNanos;
         boolean ample = remainingNanos > replica.leaseNanos() / 2;
         boolean working = reportedWork || readMicros.perSecond() > NOTABLE_MICROS;
         if (!ample || (due && !renewed)) {
             report(true, Urgency.ROUND);
-        } else if (working) {
+        } else if (working && due) {
             report(false, raft.isLeader() ? Urgency.ROUND : Urgency.BEAT);
         }
         // The range's lease time may be shorter than the setting that this server's turns follow.
