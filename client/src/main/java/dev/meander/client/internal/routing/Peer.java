@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** What this client has seen of one server. Times are the loop's nanoseconds. */
 public final class Peer {
     private static final double FADE_NANOS = 20_000_000;
+    /** A figure that is this old counts for no more than one new sample. */
+    private static final long STALE_NANOS = 100_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
     public final @Nullable Peer relay;
@@ -103,9 +105,9 @@ public final class Peer {
         return detector.isDown(now) || callDetector.isDown(now);
     }
 
-    /** Whether it has been silent for so long that its reads should go elsewhere, whatever that costs. */
+    /** Whether it has been silent for so long that its reads should go elsewhere, whatever that costs. One that is always slow is given longer. */
     public boolean isStalled(long now) {
-        return isDown(now) || silenceNanos(now) > FailureDetector.STALLED_NANOS;
+        return isDown(now) || silenceNanos(now) > Math.max(FailureDetector.STALLED_NANOS, 3 * latencyNanos);
     }
 
     /** Whether it has just shown that it is alive. */
@@ -129,7 +131,7 @@ public final class Peer {
     }
 
     /** How long its last few small reads and pings have taken. */
-    long usualNanos() {
+    public long usualNanos() {
         return latencyNanos;
     }
 
@@ -147,8 +149,9 @@ public final class Peer {
 
     /** A slow server's figure falls gently, so that one that stalls now and then stays out of use. */
     void observe(long nanos, long slowNanos, long now) {
-        long sample = Math.min(nanos, 16 * slowNanos);
-        latencyNanos += (sample - latencyNanos) / (sample < latencyNanos && latencyNanos > slowNanos ? 8 : 4);
+        long sample = Math.min(nanos, Math.max(16 * slowNanos, 2 * latencyNanos));
+        int inertia = sample < latencyNanos && latencyNanos > slowNanos ? 8 : 4;
+        latencyNanos += (sample - latencyNanos) / (hasAnswered() && now - observedNanos > STALE_NANOS ? 2 : inertia);
         observedNanos = now;
     }
 }
