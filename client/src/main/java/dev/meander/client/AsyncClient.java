@@ -21,6 +21,8 @@ import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.LastingCount;
 import dev.meander.client.internal.read.LayerCount;
+import dev.meander.client.internal.read.ListCursor;
+import dev.meander.client.internal.read.Listing;
 import dev.meander.client.internal.read.MultiGet;
 import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
@@ -58,6 +60,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous client. No method blocks, or throws but for a null: futures fail with a {@link MeanderException}. They complete on
@@ -290,6 +293,33 @@ public final class AsyncClient implements AutoCloseable {
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */
     public CompletableFuture<Long> endRestore(long number) {
         return call((scope, done) -> new LayerDrop(scope, loops, LayerNames.RESTORE, number, done::accept).start());
+    }
+
+    /**
+     * A page of a layer, of up to {@code limit} items, which is at most 10,000. An item that exists throughout comes exactly once over all
+     * pages, however it moves. Any page may be short or empty; only the last has no {@code next}.
+     *
+     * @param after the {@code next} of the page before, or null for the first
+     */
+    public CompletableFuture<ItemPage> list(String layer, int limit, @Nullable String after) {
+        return list(layer, limit, after, true);
+    }
+
+    public CompletableFuture<ItemPage> listWithoutValues(String layer, int limit, @Nullable String after) {
+        return list(layer, limit, after, false);
+    }
+
+    private CompletableFuture<ItemPage> list(String layer, int limit, @Nullable String after, boolean withValues) {
+        return checked(() -> {
+            Checks.layer(layer);
+            if (limit < 1 || limit > RequestLimits.MAX_READS) {
+                throw new MeanderException(
+                        limit < 1 ? ErrorCode.INVALID : ErrorCode.TOO_LARGE,
+                        "a page's limit is from 1 to " + RequestLimits.MAX_READS + ", not " + limit);
+            }
+            ListCursor start = ListCursor.parse(layer, after);
+            return call((scope, done) -> new Listing(scope, layer, limit, withValues, start, done).start());
+        });
     }
 
     /** Every item of these layers (none means all). An item that exists throughout comes exactly once. */

@@ -161,6 +161,14 @@ public final class MeanderClient implements AutoCloseable {
         return await(async::layers);
     }
 
+    public ItemPage list(String layer, int limit, @Nullable String after) {
+        return await(() -> async.list(layer, limit, after));
+    }
+
+    public ItemPage listWithoutValues(String layer, int limit, @Nullable String after) {
+        return await(() -> async.listWithoutValues(layer, limit, after));
+    }
+
     public long countLasting() {
         return await(async::countLasting);
     }

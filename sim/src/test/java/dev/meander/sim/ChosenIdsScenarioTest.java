@@ -63,6 +63,23 @@ class ChosenIdsScenarioTest {
     }
 
     @Test
+    void aListingsPagesMayEndAmongThem() {
+        List<Name> names = sharingTheStoredHash(50);
+        put(names, 0);
+        List<Name> listed = new ArrayList<>();
+        String after = null;
+        do {
+            var page = stage.client.client.list("a", 7, after);
+            stage.cluster.await("a page", 11, page::isDone);
+            page.join().items().forEach(item -> listed.add(Name.of(item)));
+            after = page.join().next().orElse(null);
+        } while (after != null && listed.size() <= names.size());
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(
+                        names.stream().filter(name -> name.layer().equals("a")).toList());
+    }
+
+    @Test
     void anItemThatMovesIntoThePartOfAKeyThatHasBeenReadIsFound() {
         List<Name> names = sharingTheStoredHash(120);
         Name first = Collections.min(names, Comparator.comparing(Name::stored));

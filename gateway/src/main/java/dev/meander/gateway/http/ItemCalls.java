@@ -38,8 +38,7 @@ final class ItemCalls {
     /** A get, and how its item is to be shown. */
     record Asked(ItemKey key, ItemsJson.Style style, boolean preview) {
         static Asked of(String layer, String id, Target target) {
-            ItemsJson.Style style =
-                    new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
+            ItemsJson.Style style = ItemCalls.style(target);
             boolean preview = target.flag("preview", false);
             target.refuseOthers();
             return new Asked(ItemKey.of(layer, id), style, preview);
@@ -52,6 +51,10 @@ final class ItemCalls {
                     false));
             return preview ? previewOf(whole) : whole;
         }
+    }
+
+    static ItemsJson.Style style(Target target) {
+        return new ItemsJson.Style(SearchCalls.wantsGeoJson(target), target.flag("values", true), true);
     }
 
     static void get(Exchange exchange) {

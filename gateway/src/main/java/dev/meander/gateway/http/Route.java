@@ -63,6 +63,7 @@ record Route(
                 of("within", HttpMethod.POST, "v1/within", Access.READ, SearchCalls::within),
                 of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),
                 of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
+                of("list", HttpMethod.GET, "v1/layers/{layer}/items", Access.READ, LayerCalls::items),
                 of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
                 of("reads", HttpMethod.POST, "v1/reads", Access.READ, ManyReads::run),
                 of("batch", HttpMethod.POST, "v1/batch", Access.WRITE, ItemCalls::batch),

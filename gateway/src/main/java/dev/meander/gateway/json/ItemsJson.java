@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.Cursor;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
+import dev.meander.client.ItemPage;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Bytes.Label;
 import dev.meander.protocol.Attributes;
@@ -49,6 +50,19 @@ public final class ItemsJson {
     public static byte[] item(Item item, Style style) {
         ItemsJson json = new ItemsJson(style, new Bytes());
         json.add(item);
+        return json.out.take();
+    }
+
+    public static byte[] page(ItemPage page, Style style) {
+        ItemsJson json = new ItemsJson(style, new Bytes());
+        json.begin();
+        for (Item item : page.items()) {
+            if (json.count++ > 0) {
+                json.out.add(',');
+            }
+            json.add(item);
+        }
+        json.end(page.next().orElse(null), null);
         return json.out.take();
     }
 

@@ -45,6 +45,7 @@ record Command(
             Map.entry("geohash", new Command(Kind.READ, 1, ANY, 0, ReadCommands::geohash)),
             Map.entry("geodist", new Command(Kind.READ, 3, ANY, 0, ReadCommands::geodist)),
             Map.entry("zcard", new Command(Kind.READ, 1, 1, SEARCH, ReadCommands::zcard)),
+            Map.entry("zscan", new Command(Kind.READ, 2, ANY, SEARCH, Zscan::run)),
             Map.entry("zscore", new Command(Kind.READ, 2, 2, 0, ReadCommands::zscore)),
             Map.entry("exists", new Command(Kind.READ, 1, ANY, SEARCH, ReadCommands::exists)),
             Map.entry("type", new Command(Kind.READ, 1, 1, SEARCH, ReadCommands::type)),
@@ -83,7 +84,7 @@ record Command(
             case "expire", "pexpire", "expireat", "ttl" ->
                 "a key cannot expire, but a member can: give it ttl_s over HTTP, which GEOADD keeps";
             case "geosearchstore" -> GeoQuery.NO_STORE;
-            case "zrange", "zscan", "scan", "keys" -> "list items with GEOSEARCH, or with 'meander export'";
+            case "zrange", "scan", "keys" -> "list items with ZSCAN or GEOSEARCH, or with 'meander export'";
             case "flushall", "flushdb", "unlink" -> "empty one layer at a time with DEL";
             case "cluster" -> "connect as to a single Redis server; the gateway does the routing";
             default -> "Meander serves only " + String.join(", ", new TreeSet<>(ALL.keySet()));

@@ -194,6 +194,12 @@ public final class SimClient {
         });
     }
 
+    void list(String layer, int limit, Pace pace, Runnable done) {
+        world.count("read.list");
+        begin(() -> new Reading(Question.export(List.of(layer)), pace, _ -> done.run())
+                .pages(new ListedPages(client, layer, limit), SimClient::withoutDistance));
+    }
+
     /** Each result is checked as a get of its own. */
     void getAll(List<Name> names, Runnable done) {
         begin(() -> {

@@ -288,7 +288,11 @@ public final class Workload {
             return;
         }
         Pace pace = world.chance(0.5) ? Pace.EAGER : new Pace(world.between(MILLIS, 400 * MILLIS), 0.01);
-        read(client, question(), pace);
+        if (world.chance(0.02)) {
+            client.list(world.pick(LAYERS), (int) world.between(3, 40), pace, () -> rest(() -> read(client)));
+        } else {
+            read(client, question(), pace);
+        }
     }
 
     private void read(SimClient client, Question question, Pace pace) {

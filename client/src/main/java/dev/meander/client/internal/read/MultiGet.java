@@ -45,7 +45,10 @@ public final class MultiGet extends Operation {
     private final Scope batches;
     private final Fetch fetch;
     private long stallNanos;
-    private int locates;
+
+    /** Those that are awaited, and one more until all have been sent. */
+    private int locates = 1;
+
     private int open;
 
     public MultiGet(
@@ -71,9 +74,15 @@ public final class MultiGet extends Operation {
                         .add(name);
             }
         }
-        locates = 1;
         byHome.values()
                 .forEach(all -> Lists.partition(all, RequestLimits.MAX_PLACES).forEach(this::locate));
+        countLocated();
+        resume();
+    }
+
+    /** For names that these replies of their homes have placed since the call began. */
+    void startFrom(List<LocateReply> replies) {
+        replies.forEach(this::take);
         countLocated();
         resume();
     }

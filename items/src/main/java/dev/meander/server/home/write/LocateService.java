@@ -240,7 +240,11 @@ public final class LocateService {
         }
 
         boolean hasNothingToList(HomeState state) {
-            return request.getSince() != 0 && state.highestVersion() <= request.getSince();
+            return request.getSince() != 0
+                    ? state.highestVersion() <= request.getSince()
+                    : request.getOnlyLayersCount() == 1
+                            && state.knowsCounts()
+                            && state.counts().of(request.getOnlyLayers(0)) == 0;
         }
     }
 
@@ -304,12 +308,13 @@ public final class LocateService {
         List<byte[]> prefixes = layers.size() > FEW_LAYERS
                 ? List.of()
                 : layers.stream().map(LayerNames::prefix).toList();
+        int most = request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_LISTED) : MAX_LISTED;
         long next = from;
         // Items on their way carry their values, so those end a page early.
         for (int read = 0;
                 next < end
                         && read < MAX_READ
-                        && reply.getPlacesCount() < PAGE_ITEMS
+                        && reply.getPlacesCount() < Math.min(most, PAGE_ITEMS)
                         && reply.getArrivingCount() < 4
                         && !reply.hasNext(); ) {
             List<Listed> some = new ArrayList<>();
@@ -323,10 +328,10 @@ public final class LocateService {
             some.removeIf(listed -> (!layers.isEmpty() && !layers.contains(listed.name.layer()))
                     || listed.name.homeKey().cell() >= end
                     || (listed.name.homeKey().cell() == from && listed.name.compareTo(last) <= 0));
-            if (some.size() > MAX_LISTED) {
+            if (some.size() > most) {
                 some.sort(Comparator.comparing((Listed listed) -> listed.name.homeKey())
                         .thenComparing(Listed::name));
-                some.subList(MAX_LISTED, some.size()).clear();
+                some.subList(most, some.size()).clear();
                 reply.setNext(Wire.of(some.getLast().name.homeKey()))
                         .setAfter(some.getLast().name.toWire());
             }
