@@ -6,6 +6,7 @@ import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.range.health.SyncMonitor;
+import dev.meander.server.range.schedule.ProposalBatcher;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
@@ -14,12 +15,15 @@ import dev.meander.wire.RaftState;
 final class RaftOutput implements Output {
     private static final long MAX_BEHIND_BYTES = 4 << 20;
     private static final long SLOW_TRIP_NANOS = 1_000_000;
+    private static final long QUICK_SYNC_NANOS = 5_000_000;
 
     private final Replica replica;
     private final Raft raft;
     private final ReplicaHost.Store store;
     private final Peers peers;
     private final SyncMonitor syncMonitor;
+    private final ProposalBatcher batcher;
+    private final ReplicaHost host;
     /** A synced write of entries that Raft has yet to be told of, or 0. */
     private long withheldToken;
     /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
@@ -35,6 +39,8 @@ final class RaftOutput implements Output {
         this.store = parts.store();
         this.peers = parts.peers();
         this.syncMonitor = parts.syncMonitor();
+        this.batcher = parts.batcher();
+        this.host = parts.host();
     }
 
     void received(RaftMessage message) {
@@ -68,12 +74,22 @@ final class RaftOutput implements Output {
         if (replica.pairGate.isOn() && !replica.pairGate.expectsAll()) {
             return Offers.NONE;
         }
-        // Syncing before sending costs the time of one sync, and saves half of the messages.
-        if (peers.roundTripNanos() > Math.max(SLOW_TRIP_NANOS, syncMonitor.usualNanos())) {
+        if (syncMonitor.expectedNanos() < affordableSyncNanos()) {
             return Offers.WITH_ENTRIES;
         }
         // Only readers are waited for.
         return replica.kind() == RangeKind.GROUND ? Offers.AFTER_ENTRIES : Offers.NONE;
+    }
+
+    /**
+     * Syncing before sending costs the time of one sync, and saves half of the messages. That pays on a slow network, and
+     * under load in a large cluster, where writes seldom share a message. See journal/thin-load.md.
+     */
+    private long affordableSyncNanos() {
+        long roundTrip = peers.roundTripNanos();
+        return Math.max(
+                roundTrip > SLOW_TRIP_NANOS ? roundTrip : 0,
+                batcher.isOverlapping() && host.hasPairReports() ? QUICK_SYNC_NANOS : 0);
     }
 
     @Override

@@ -21,6 +21,7 @@ public final class SyncMonitor {
     private final int stuckTicks;
     private final Median usual = new Median();
     private boolean timing;
+    private long beganNanos;
     private int waitedTicks;
     private int lastTicks;
 
@@ -36,7 +37,7 @@ public final class SyncMonitor {
             return synced;
         }
         timing = true;
-        long beganNanos = loop.nanos();
+        beganNanos = loop.nanos();
         return () -> {
             timing = false;
             lastTicks = waitedTicks;
@@ -57,8 +58,9 @@ public final class SyncMonitor {
         }
     }
 
-    public long usualNanos() {
-        return usual.nanos();
+    /** How long a sync usually takes, or how long the present one has, if that is more. */
+    public long expectedNanos() {
+        return timing ? Math.max(usual.nanos(), loop.nanos() - beganNanos) : usual.nanos();
     }
 
     public boolean isSlow() {

@@ -91,6 +91,11 @@ public final class ProposalBatcher {
         openProposals++;
     }
 
+    /** Whether writes come so closely that they often overlap, as a lone writer's never do. */
+    public boolean isOverlapping() {
+        return overlaps > CROWDED_OVERLAPS / 4;
+    }
+
     public void completed(long tookNanos) {
         openProposals--;
         completion.add(tookNanos);
