@@ -34,7 +34,15 @@ The hole was a reboot, which takes a causal clock back. Witnesses void their wor
 | As rows under the item's key | The first plan. Sweeps would write them over and over, each cold read would pay for them, and reading by time would scan the range. A stadium makes 8 MB a second, which every move of its ranges would have to copy. |
 | **One file for each server, which is appended to and never copied** | Chosen. One write, deleted by the file, with an exact cap. A new replica names the servers that had the range before it. |
 
-The price is that repair does not copy history. A stretch is lost with the last of the servers that recorded it, and cursors then expire.
+At first the price was that repair did not copy history, so replacing three disks in turn ended every cursor that lagged.
+
+| Way to copy it | Verdict |
+|---|---|
+| In the snapshot | On paper only. Each move would wait for a scan of the sender's whole file, just when a stadium must spread. |
+| Only when a former holder dies | On paper only. Nobody knows what a dead server had. |
+| **The new replica reads it afterwards, as a feed does** (`Backfill`) | Chosen. It needs no new request or format, and rests nine tenths of the time. A drain waits for it. |
+
+Copies get blocks of their own, and age from their arrival. Their cost under a stadium that is being recorded has not been measured. The first version got no replies: servers share one link both ways, and tell requests from replies by a list in `Calls`, which lacked this kind.
 
 **Kept rows stay.** The plan was that the history replaces them. But a recovery must find a departed row whether or not anybody follows its layer, on whichever servers have the range by then, and also when the cap is reached. This history gives up all three to be cheap.
 
@@ -61,6 +69,24 @@ A change takes about 260 bytes of history. A snapshot of 1.1 million items took 
 
 So the target of 20 ms is met at this load, and was not tried at the full peak mix. That of 500,000 changes a second was **met in only two runs of four**. The last two had pages of 1 MiB in place of 256 KiB, whose gain is therefore not known.
 The limit was not profiled. Rounds and reads of blocks go one after another, so reading ahead is the next thing to try.
+
+### On 32 idle cores
+
+`bench/measure feed`: three servers, 6 million items and the peak mix at 108,000 operations a second. The builds before and after `Backfill` ran three times each, in turns. No answer was wrong.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Acknowledgement to change, p99, ms | 21.7, 21.8, 22.7 | 24.4, 23.5, 26.0 | 20: **missed** |
+| Backlog beside the mix, thousands a second | 235, 235, 228 | 218, 209, 195 | 500: **missed** |
+| Server µs an operation, nothing recorded | 121, 121, 120 | 122, 122, 120 | |
+| With a consumer | 116, 120, 120 | 120, 118, 119 | |
+| Recorded, without one | 118, 119, 121 | 119, 118, 117 | 5% more at most: no cost shows |
+| Query p99, ms, nothing recorded | 3.2, 2.3, 2.5 | 2.7, 3.6, 3.3 | |
+| With a consumer | 2.9, 2.3, 2.5 | 3.1, 2.8, 3.5 | |
+| Recorded, without one | 2.9, 2.4, 2.6 | 2.4, 2.9, 2.8 | No rise: none shows |
+
+The unrecorded window comes first, so the compiler's last work may hide a few percent. Writes had a p99 of 76 to 101 ms beside the consumer, and a time closes only behind the slowest range's write, which is the likely limit of the delay.
+The later build is about a tenth worse in both of the feed's figures in every pair, though it had nothing to copy. The cause is not known, and neither miss was profiled.
 
 ### A round at 31,000 ranges
 

@@ -142,23 +142,24 @@ class FeedScenarioTest {
 
     @Test
     void aServerThatGetsARangeBackCopiesOnlyWhatItLacks() {
-        Stage stage = twoCities(18, 9, NO_MERGES);
-        List<List<Machine>> thirds = Lists.partition(stage.cluster.machines, 3);
-        stage.place(IN_PARIS, thirds.get(0));
+        Stage stage = new Stage(18, 6, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(IN_PARIS, machines.subList(0, 3));
         Follower follower = follow(stage, false);
 
         stage.cluster.network.setCensor(
                 message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
-        for (int third : List.of(1, 2, 1)) {
+        for (int third : List.of(5, 2, 5)) {
             stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
-            stage.place(IN_PARIS, thirds.get(third));
+            stage.place(IN_PARIS, List.of(machines.get(0), machines.get(1), machines.get(third)));
         }
+        // The first pass must fail. And this server would give no more than is lacking.
+        machines.get(2).stop(false);
+        stage.world.runFor(30 * SECONDS);
         stage.cluster.network.setCensor(message -> message);
         stage.world.runFor(30 * SECONDS);
 
-        assertThat(thirds.get(1))
-                .allSatisfy(machine ->
-                        assertThat(machine.node().historyUse().bytes() / 60_000).isEqualTo(3));
+        assertThat(machines.get(5).node().historyUse().bytes() / 60_000).isEqualTo(3);
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(3);
     }
