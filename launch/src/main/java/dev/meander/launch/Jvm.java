@@ -117,12 +117,13 @@ final class Jvm {
 
     /** Left alone, each of several servers would start collectors, compilers and query threads for the whole machine. */
     static List<String> threadFlags(int servers) {
-        int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / servers);
+        int processors = Runtime.getRuntime().availableProcessors();
+        int cores = Math.max(2, processors / servers);
         return List.of(
                 "-XX:ParallelGCThreads=" + Math.min(cores, 8),
                 "-XX:ConcGCThreads=" + Math.ceilDiv(Math.min(cores, 8), 4),
                 "-XX:CICompilerCount=" + Math.min(cores, 4),
-                "-D" + Settings.MOST_QUERY_THREADS + "=" + (cores - 1));
+                "-D" + Settings.MOST_QUERY_THREADS + "=" + Math.ceilDiv(processors, servers));
     }
 
     /** For a server with these other flags, by the rule of the {@code meander} script. */
