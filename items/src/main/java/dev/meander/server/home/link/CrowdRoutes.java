@@ -26,6 +26,9 @@ final class CrowdRoutes {
     /** Outlasts a split or a handover, after which a leader takes a moment to measure its rate. */
     private static final long LASTS_NANOS = 1_500_000_000L;
 
+    /** After a move, to work off the steps that have waited for it. */
+    private static final long SPREADING_NANOS = 4_000_000_000L;
+
     private static final long GROUP_CELLS = Math.ceilDiv(1L << Key.FACE_SHIFT, LoadEstimator.GROUPS);
     private static final int CANDIDATES = 6;
 
@@ -38,6 +41,7 @@ final class CrowdRoutes {
 
     private final Map<Range<Key>, Rest> restsBySpan = rests.asMapOfRanges();
     private long group;
+    private long movingNanos = Long.MIN_VALUE / 2;
 
     CrowdRoutes(Services services, Replicas replicas) {
         this.services = services;
@@ -49,6 +53,7 @@ final class CrowdRoutes {
             if (isEmpty()) {
                 findGroup();
             }
+            movingNanos = range.getJoining() == 0 ? movingNanos : nowNanos;
             Span span = Wire.span(range);
             rests.put(Range.closedOpen(span.start(), span.end()), new Rest(restNanos, nowNanos));
         }
@@ -62,6 +67,11 @@ final class CrowdRoutes {
     long restNanos(Key key) {
         Rest rest = isEmpty() ? null : rests.get(key);
         return rest == null ? 0 : rest.nanos;
+    }
+
+    /** Whether the key is in a crowd, and some crowd is being given more servers or just has been. */
+    boolean isSpreading(Key key, long nowNanos) {
+        return nowNanos - movingNanos < SPREADING_NANOS && restNanos(key) > 0;
     }
 
     long restBeforeCombinerNanos(long restNanos) {

@@ -28,6 +28,9 @@ final class GroundTarget implements GroundLink.Waiter {
     /** A call that has taken this long by way of a {@link Combiner} is repeated without it, to see who is silent. */
     private static final long COMBINED_PATIENCE_NANOS = 1_000_000_000L;
 
+    /** While a crowd is on its way to more servers, its steps may wait this long before any write is refused. */
+    private static final long SPREADING_WAIT_NANOS = 1_500_000_000L;
+
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
@@ -210,8 +213,10 @@ final class GroundTarget implements GroundLink.Waiter {
         for (Probe probe : probes) {
             oldest = Math.min(oldest, probe.beganNanos);
         }
-        admission.setCatchingUp(caller.isCatchingUp());
-        admission.observe(length, Math.max(0, services.loop().nanos() - oldest), caller.explainedNanos());
+        long now = services.loop().nanos();
+        long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
+        admission.setCatchingUp(caller.isCatchingUp() || (waitedNanos < SPREADING_WAIT_NANOS && caller.crowds.isSpreading(key, now)));
+        admission.observe(length, waitedNanos, caller.explainedNanos());
     }
 
     private static long oldest(List<Step> steps) {
