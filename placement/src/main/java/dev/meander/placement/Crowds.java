@@ -18,6 +18,10 @@ final class Crowds {
     private static final double GROWTH = 0.4;
     /** The same for a crowd that is new. It may go on growing while it is moved, and a copy is the dearer the later it is made. */
     private static final double RISING_GROWTH = 1;
+    /** A load is that of the loop. With the kernel, the disk and the collector, a machine pays this many times as much. */
+    private static final double WHOLE_COST = 2;
+    /** A lesser load is not what fills a server of two cores or more, and spreading it would add packets to all. */
+    private static final double LEAST_LOAD = 0.2;
     /** A piece with less than this share of the heaviest one's work is only popular ground that the same server holds. */
     private static final double LEAST_PIECE = 0.1;
     /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
@@ -62,7 +66,8 @@ final class Crowds {
             busy[site.index] += load;
             if (piece.isCrowded()) {
                 loads[site.index] += load;
-                growth[site.index] += (piece.isRising() ? RISING_GROWTH : GROWTH) * load;
+                growth[site.index] +=
+                        (piece.isRising() ? RISING_GROWTH : GROWTH) * load * (site.small ? WHOLE_COST : 1);
                 repeated[site.index] +=
                         policy.load(new Traffic(0, piece.state.load().getRepeatedMicros()), site.cores);
             }
@@ -87,6 +92,7 @@ final class Crowds {
     private boolean isShort(Site site) {
         double load = loads[site.index];
         return load > repeated[site.index]
+                && (load > LEAST_LOAD || site.cores < 2)
                 && !site.silent()
                 && !unsettled[site.index]
                 && busy[site.index] + growth[site.index] > 1;

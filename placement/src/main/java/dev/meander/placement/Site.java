@@ -35,6 +35,8 @@ final class Site {
     final boolean reserved;
     /** Its part of its machine. */
     double cores;
+    /** Its machine has so few cores that {@link #busy} counts all that runs on them. */
+    boolean small;
     /** How near it has lately been to saturation, by its own measurement: 0 to 1. */
     double busy;
     /** What it can carry, in mean servers. */

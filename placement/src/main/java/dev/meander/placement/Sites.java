@@ -77,6 +77,7 @@ final class Sites {
                         standing(state, patience, anyRoom),
                         canSpare && planners.contains(id));
                 site.cores = machines.cores(state.hardware());
+                site.small = site.cores > 0 && Machines.spare(state.hardware().getMachineCores()) == 0;
                 site.busy = state.busy();
                 all.add(site);
                 byId.put(site.id, site);

@@ -564,6 +564,19 @@ class PlannerTest {
         assertThat(hosts(cluster)).hasSize(6);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 0.5, 28000, 6", "4, 0.5, 28000, 3", "2, 1, 15000, 3"})
+    void aCrowdCostsASmallMachineMoreButASmallCrowdFillsNone(int cores, double busy, double writes, int servers) {
+        ModelCluster cluster = grown("abc".repeat(8));
+        holders(cluster).forEach(node -> cluster.install(node, node.intValue(), cores));
+        fill(cluster, writes, 7000);
+        cluster.setReports(range -> with(range, Traffic.NONE, null));
+        measure(cluster, hosts(cluster), () -> busy);
+        rest(cluster);
+
+        assertThat(hosts(cluster)).hasSize(servers);
+    }
+
     @Test
     void aCrowdWhoseSearchesNeedAllOfItIsNotSpread() {
         ModelCluster cluster = grown("abc".repeat(8));

@@ -215,7 +215,8 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         long now = services.loop().nanos();
         long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
-        admission.setCatchingUp(caller.isCatchingUp() || (waitedNanos < SPREADING_WAIT_NANOS && caller.crowds.isSpreading(key, now)));
+        admission.setCatchingUp(
+                caller.isCatchingUp() || (waitedNanos < SPREADING_WAIT_NANOS && caller.crowds.isSpreading(key, now)));
         admission.observe(length, waitedNanos, caller.explainedNanos());
     }
 
