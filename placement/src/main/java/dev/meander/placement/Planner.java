@@ -148,6 +148,10 @@ public final class Planner {
         for (Piece piece : ground.pieces) {
             double bySize = SURGE_DENSITY * piece.size / ground.unit() * sites.meanWork();
             ground.weigh(piece, Math.max(SURGE_WORK * sites.workUnit(), bySize));
+            // A crowd's newest pieces look idle until their leaders have measured them.
+            piece.pinned |= state.forecast() == null
+                    && piece.isNew()
+                    && (piece.state.leader() == 0 || piece.state.load().getUnmeasured());
             reshaping |= piece.isCrowded() && piece.isNew();
         }
     }

@@ -36,6 +36,8 @@ public final class SnapshotSender {
     private static final long INSTALL_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long MAX_SILENCE_NANOS = 1_000_000_000L;
     private static final long RETRY_NANOS = 200_000_000L;
+    private static final long ROUND_TRIP_PER_CHUNK_NANOS = 10_000_000;
+    private static final int MAX_CHUNKS_AT_ONCE = 4;
 
     /**
      * A copy takes all of a range's {@link RangeState#isKept kept rows}. If writes outrun it, the next takes only the most of
@@ -86,6 +88,13 @@ public final class SnapshotSender {
         }
     }
 
+    /** One piece is under way at a time, so between servers that are busy or far apart, pieces must be larger. */
+    private int chunkBytes(long roundTripNanos) {
+        long chunks = Math.clamp(roundTripNanos / ROUND_TRIP_PER_CHUNK_NANOS, 1, MAX_CHUNKS_AT_ONCE);
+        return (int) Math.min(
+                Setting.SNAPSHOT_CHUNK_BYTES.max, chunks * services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES));
+    }
+
     private boolean hasRoomFor(Replica replica) {
         return transfers < 2
                 || (transfers < MAX_TRANSFERS && transferBytes + replica.state().bytes() < SMALL_COPIES_BYTES);
@@ -95,6 +104,7 @@ public final class SnapshotSender {
         final Target target;
         final Replica replica;
         final long id = services.loop().random().nextLong();
+        final long offeredNanos = services.loop().nanos();
         final long bytes;
         int number;
         long maxKeptBytes;
@@ -138,7 +148,7 @@ public final class SnapshotSender {
             ReplicaRecord record =
                     header().setMeta(meta.toBuilder().clearPending()).build();
             replica.logTruncation.pin(target.member, replica.applied());
-            int chunkBytes = (int) services.settings().get(Setting.SNAPSHOT_CHUNK_BYTES);
+            int chunkBytes = chunkBytes(services.loop().nanos() - offeredNanos);
             view = persistence.view(replica);
             Lean limit = lean.get(target);
             maxKeptBytes = limit == null || isHeld() ? Long.MAX_VALUE : limit.keptBytes;
