@@ -22,6 +22,8 @@ final class Crowds {
     private static final double WHOLE_COST = 2;
     /** A lesser load is not what fills a server of two cores or more, and spreading it would add packets to all. */
     private static final double LEAST_LOAD = 0.2;
+    /** About that at which a range first splits. */
+    private static final double FIRST_LOAD = 0.12;
     /** A piece with less than this share of the heaviest one's work is only popular ground that the same server holds. */
     private static final double LEAST_PIECE = 0.1;
     /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
@@ -92,10 +94,30 @@ final class Crowds {
     private boolean isShort(Site site) {
         double load = loads[site.index];
         return load > repeated[site.index]
-                && (load > LEAST_LOAD || site.cores < 2)
                 && !site.silent()
                 && !unsettled[site.index]
-                && busy[site.index] + growth[site.index] > 1;
+                && (lacksRoom(site) || isOutgrownSoon(site));
+    }
+
+    private boolean lacksRoom(Site site) {
+        return (loads[site.index] > LEAST_LOAD || site.cores < 2) && busy[site.index] + growth[site.index] > 1;
+    }
+
+    /** Once three small machines show a new crowd's load, they have no room left to copy it. So its first step does not wait for that. */
+    private boolean isOutgrownSoon(Site site) {
+        if (!site.small || site.cores < 2 || loads[site.index] <= FIRST_LOAD) {
+            return false;
+        }
+        List<Piece> hot = ground.heldBy(site).stream().filter(Crowds::isHot).toList();
+        return hot.stream().anyMatch(Piece::isRising)
+                && hot.stream()
+                        .flatMap(piece -> ground.around(piece).stream())
+                        .filter(Crowds::isHot)
+                        .allMatch(near -> near.goal.contains(site));
+    }
+
+    private static boolean isHot(Piece piece) {
+        return piece.warm && piece.isCrowded();
     }
 
     private void halve(Site site) {
