@@ -4,6 +4,8 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.sim.check.Area;
@@ -29,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Servers that have restarted, and are slow to load their ranges. */
 class ColdStartScenarioTest {
     private static final Point PLACE = new Point(48.85, 2.35);
+    private static final List<Point> PLACES =
+            IntStream.range(0, 20).mapToObj(i -> new Point(i, i)).toList();
     private static final Question SEARCH = Question.search(new Area.Circle(PLACE, 1));
 
     /** For longer than a client waits for an election, every replica leaves the ground out. */
@@ -101,10 +105,47 @@ class ColdStartScenarioTest {
                     others.stream().mapToLong(ColdStartScenarioTest::searches).sum();
             searchFor(stage, 3);
             theirs = others.stream().mapToLong(ColdStartScenarioTest::searches).sum() - theirs;
-            assertThat(searches(machine) - own).isBetween(50L, 150L);
-            assertThat(theirs).isBetween(warm ? 150L : 300L, warm ? 250L : 310L);
+            own = searches(machine) - own;
+            // Its share depends on how near it is.
+            assertThat(own).isGreaterThan(30);
+            assertThat(warm ? own + theirs : theirs).isBetween(300L, 310L);
             stage.world.runFor(20 * SECONDS);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void serversThatStartTogetherLoadDifferentGroundFirst(long seed) {
+        List<Point> places =
+                IntStream.range(0, 60).mapToObj(i -> new Point(i, i)).toList();
+        Stage stage = restartedWithGroundAt(places, seed);
+        Multiset<Long> loaded = HashMultiset.create();
+        while (loaded.elementSet().size() <= places.size()) {
+            assertThat(stage.cluster.machines)
+                    .anyMatch(machine -> !machine.up() || machine.node().isLoading());
+            stage.world.runFor(10 * MILLIS);
+            loaded.clear();
+            stage.cluster.machines.stream()
+                    .flatMap(machine -> machine.node().groundReplicas().stream())
+                    .filter(replica -> replica.state().resident())
+                    .forEach(replica -> loaded.add(replica.id()));
+        }
+        assertThat(loaded.size()).isLessThan(2 * places.size());
+    }
+
+    private static Stage restartedWithGroundAt(List<Point> places, long seed) {
+        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
+        for (int i = 0; i < places.size(); i++) {
+            stage.put(Stage.bike(i), places.get(i));
+            stage.split(Stage.key(Stage.bike(i), places.get(i)));
+        }
+        stage.world.runFor(12 * SECONDS);
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(false);
+            machine.drive.readNanos = 600 * MILLIS;
+        }
+        stage.cluster.machines.forEach(Machine::start);
+        return stage;
     }
 
     private static void searchFor(Stage stage, int seconds) {
@@ -127,19 +168,7 @@ class ColdStartScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void serversSayThatTheyAreLoadingUntilTheirGroundIsInMemory(long seed) {
-        Stage stage = new Stage(seed, 3, Map.of("merge.after-ms", "600000"));
-        List<Point> places =
-                IntStream.range(0, 20).mapToObj(i -> new Point(i, i)).toList();
-        for (int i = 0; i < places.size(); i++) {
-            stage.put(Stage.bike(i), places.get(i));
-            stage.split(Stage.key(Stage.bike(i), places.get(i)));
-        }
-        stage.world.runFor(12 * SECONDS);
-        for (Machine machine : stage.cluster.machines) {
-            machine.stop(false);
-            machine.drive.readNanos = 300 * MILLIS;
-        }
-        stage.cluster.machines.forEach(Machine::start);
+        Stage stage = restartedWithGroundAt(PLACES, seed);
         List<Message> replies = new ArrayList<>();
         stage.cluster.network.setCensor(message -> {
             if (message.hasQueryReply()) {
@@ -152,9 +181,9 @@ class ColdStartScenarioTest {
         assertThat(node.isLoading()).isTrue();
 
         List<Result> results = new ArrayList<>();
-        places.forEach(
+        PLACES.forEach(
                 place -> stage.client.read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, results::add));
-        stage.cluster.await("the answers", 30, () -> results.size() == places.size());
+        stage.cluster.await("the answers", 30, () -> results.size() == PLACES.size());
 
         assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
         assertThat(replies).anyMatch(reply -> reply.getWarmth() == Warmth.LOADING);

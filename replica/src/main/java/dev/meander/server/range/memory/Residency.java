@@ -6,6 +6,7 @@ import static dev.meander.server.range.state.RangeState.Shortage.MIN_STAY_NANOS;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.core.Replica;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class Residency implements ReplicaHost.Memory {
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
+    private static final double BUSY_SHARE = Integer.getInteger("lo", 50) / 100.0;
     private static final double FILL_TO = 0.8;
 
     /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
@@ -71,6 +74,11 @@ public final class Residency implements ReplicaHost.Memory {
     private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
 
     private final List<Runnable> listeners = new ArrayList<>();
+    private final DoubleSupplier loopMeter;
+
+    /** How busy the loop has been in the last few ticks of the start. */
+    private double loopShare;
+
     private boolean importing;
     private boolean starting = true;
     private int reads;
@@ -89,6 +97,7 @@ public final class Residency implements ReplicaHost.Memory {
         this.persistence = persistence;
 
         this.disk = disk;
+        this.loopMeter = services.loop().busyMeter();
         this.budget = new RowBudget(services, table, persistence, this::resumeReads);
         this.sweeps = new HomeSweeps(services.loop(), table);
         this.forLogs = new PartialReads(services, disk, persistence.work, budget, 0);
@@ -243,6 +252,9 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     public void tick(long nowNanos) {
+        if (starting) {
+            loopShare += (loopMeter.getAsDouble() - loopShare) / 4;
+        }
         sweeps.tick(persistence.changes());
         logBytes = 0;
         long rowBytes = 0;
@@ -282,7 +294,13 @@ public final class Residency implements ReplicaHost.Memory {
      * serve by the row meanwhile, and searches wait for the ground.
      */
     private void fill() {
-        int free = (!allFit ? 1 : leftOnDisk.isEmpty() ? MAX_READS : readsForImport) - reads - wanted.size();
+        if (starting && allFit) {
+            table.overlapping(Span.GROUND).stream()
+                    .filter(replica ->
+                            Wire.loadsFirst(replica.descriptor(), services.node()) && !imported.containsKey(replica))
+                    .forEach(this::loadIfRoom);
+        }
+        int free = (!allFit ? 1 : leftOnDisk.isEmpty() ? mostReads() : readsForImport) - reads - wanted.size();
         if (free <= 0) {
             return;
         }
@@ -295,6 +313,13 @@ public final class Residency implements ReplicaHost.Memory {
                 .forEach(this::load);
     }
 
+    /** A start reads on all cores, but leaves one to a busy loop: starved, that loses its elections and its leases. */
+    private int mostReads() {
+        int cores = services.loop().processors();
+        int atStart = loopShare > BUSY_SHARE ? cores - 1 : Math.max(cores, MAX_READS);
+        return starting ? Math.clamp(atStart, 1, Disk.MOST_READS) : MAX_READS;
+    }
+
     private void resumeReads() {
         forLogs.start();
         startReads();
@@ -302,7 +327,7 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     private void startReads() {
-        while (reads < Math.max(MAX_READS, readsForImport) && !wanted.isEmpty()) {
+        while (reads < Math.max(mostReads(), readsForImport) && !wanted.isEmpty()) {
             Replica replica = wanted.getFirst();
             if (replica.state().resident()
                     || replica.status == Replica.Status.REMOVED
