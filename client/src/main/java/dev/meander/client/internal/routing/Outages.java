@@ -17,13 +17,12 @@ public final class Outages {
     private static final int MAX_OUTAGES = 256;
 
     /** Between the tries of a range that is being loaded. Each takes processor time from the loading. */
-    private static final long LOADING_GAP_NANOS = 250_000_000;
+    private static final long LOADING_GAP_NANOS = 500_000_000;
 
     private final class Outage {
         final RetryBudget rounds = new RetryBudget(loop);
         long sinceNanos;
         long lastNanos;
-        boolean loading;
         long nextTryNanos = Long.MIN_VALUE;
     }
 
@@ -49,7 +48,6 @@ public final class Outages {
             outages.put(span, outage);
         }
         outage.lastNanos = now;
-        outage.loading = false;
         return now - outage.sinceNanos >= map.failover().stallNanos();
     }
 
@@ -59,7 +57,6 @@ public final class Outages {
         Outage outage = outages.get(span);
         if (outage != null) {
             outage.sinceNanos = outage.lastNanos;
-            outage.loading = true;
         }
     }
 
@@ -67,9 +64,9 @@ public final class Outages {
      * Whether a read that has been refused may go round the replicas. While the span is out only a few may, or each
      * waiting read would be dozens of requests to servers that may have lost their leases to overload.
      */
-    public boolean mayTry(Span span) {
+    public boolean mayTry(Span span, boolean loading) {
         Outage outage = outages.get(span);
-        if (outage != null && outage.loading) {
+        if (outage != null && loading) {
             boolean due = loop.nanos() >= outage.nextTryNanos;
             outage.nextTryNanos = due ? loop.nanos() + LOADING_GAP_NANOS : outage.nextTryNanos;
             return due;
