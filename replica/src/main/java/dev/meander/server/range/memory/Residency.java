@@ -26,7 +26,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,6 @@ public final class Residency implements ReplicaHost.Memory {
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
-    private static final double BUSY_SHARE = Integer.getInteger("lo", 50) / 100.0;
     private static final double FILL_TO = 0.8;
 
     /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
@@ -74,11 +72,6 @@ public final class Residency implements ReplicaHost.Memory {
     private final LinkedHashSet<Replica> wanted = new LinkedHashSet<>();
 
     private final List<Runnable> listeners = new ArrayList<>();
-    private final DoubleSupplier loopMeter;
-
-    /** How busy the loop has been in the last few ticks of the start. */
-    private double loopShare;
-
     private boolean importing;
     private boolean starting = true;
     private int reads;
@@ -97,7 +90,6 @@ public final class Residency implements ReplicaHost.Memory {
         this.persistence = persistence;
 
         this.disk = disk;
-        this.loopMeter = services.loop().busyMeter();
         this.budget = new RowBudget(services, table, persistence, this::resumeReads);
         this.sweeps = new HomeSweeps(services.loop(), table);
         this.forLogs = new PartialReads(services, disk, persistence.work, budget, 0);
@@ -252,9 +244,6 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     public void tick(long nowNanos) {
-        if (starting) {
-            loopShare += (loopMeter.getAsDouble() - loopShare) / 4;
-        }
         sweeps.tick(persistence.changes());
         logBytes = 0;
         long rowBytes = 0;
@@ -313,11 +302,8 @@ public final class Residency implements ReplicaHost.Memory {
                 .forEach(this::load);
     }
 
-    /** A start reads on all cores, but leaves one to a busy loop: starved, that loses its elections and its leases. */
     private int mostReads() {
-        int cores = services.loop().processors();
-        int atStart = loopShare > BUSY_SHARE ? cores - 1 : Math.max(cores, MAX_READS);
-        return starting ? Math.clamp(atStart, 1, Disk.MOST_READS) : MAX_READS;
+        return starting ? Math.clamp(services.loop().processors(), MAX_READS, Disk.MOST_READS) : MAX_READS;
     }
 
     private void resumeReads() {
