@@ -146,7 +146,7 @@ final class Balancer {
                 }
                 for (int copy = 0; shared < Policy.COPIES && copy < Policy.COPIES; copy++) {
                     int holder = territories.holder(other, copy);
-                    if (holder >= 0 && sites.all.get(holder).canReplace(giver, piece.goal)) {
+                    if (holder >= 0 && sites.all.get(holder).canRelieve(giver, piece.goal)) {
                         pulls.computeIfAbsent(sites.all.get(holder), key -> new double[mine.size()])[i] += saving;
                     }
                 }
@@ -178,7 +178,7 @@ final class Balancer {
 
         private void growOnLeast(int seed, ToDoubleFunction<Site> measure) {
             sites.staying.stream()
-                    .filter(site -> site.canReplace(giver, mine.get(seed).goal))
+                    .filter(site -> site.canRelieve(giver, mine.get(seed).goal))
                     .min(Comparator.comparingDouble(measure))
                     .ifPresent(site -> grow(site, seed));
         }
@@ -190,7 +190,7 @@ final class Balancer {
             double[] held = hold.clone();
             boolean[] barred = new boolean[count];
             for (int i = 0; i < count; i++) {
-                barred[i] = !to.canReplace(giver, mine.get(i).goal);
+                barred[i] = !to.canRelieve(giver, mine.get(i).goal);
             }
             List<Piece> patch = new ArrayList<>();
             double gain = score.imbalance(giver, 0, 0) + score.imbalance(to, 0, 0);

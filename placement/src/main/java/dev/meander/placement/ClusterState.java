@@ -38,9 +38,12 @@ public record ClusterState(
     /**
      * A server is up when it reports and has confirmed its disk.
      *
-     * @param busy how near to saturation it has been for the last few seconds, from 0 to 1
+     * @param busy how near to saturation it has been for the last few seconds, from 0 to 1, or {@link #UNFIT}
      */
     public record ServerState(Server server, boolean up, Room room, long silentMillis, Hardware hardware, double busy) {
+        /** It has lately given up its leads, as a straggler does. It then looks idle, but no move to it would end. */
+        public static final double UNFIT = 2;
+
         /** One with room to spare, whose hardware is not known. */
         public ServerState(Server server, boolean up, long silentMillis) {
             this(server, up, Room.SPARE, silentMillis, Hardware.getDefaultInstance(), 0);

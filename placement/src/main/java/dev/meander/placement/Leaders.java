@@ -97,7 +97,11 @@ final class Leaders {
             for (Piece piece : led.get(from.index)) {
                 steps++;
                 for (Site to : piece.busy ? List.<Site>of() : piece.now) {
-                    if (to == giver || to == from || !to.mayLead() || (from != giver && reached.containsKey(to))) {
+                    if (to == giver
+                            || to == from
+                            || !to.mayLead()
+                            || to.unfit
+                            || (from != giver && reached.containsKey(to))) {
                         continue;
                     }
                     Handover last = new Handover(from, piece);

@@ -5,6 +5,7 @@ import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes ranges towards their goals, one replica at a time and only as fast as the servers can copy in peace. */
@@ -14,6 +15,9 @@ final class Moves {
     /** Repairs and surges have some budget to themselves, so they never queue behind slow balancing. */
     private static final double URGENT_BUDGET = 5;
 
+    /** In microseconds a second. A lesser crowd leaves its servers room for other copies. */
+    private static final double LEAST_SURGE_WORK = 30_000;
+
     private static final double LEAST_COST = 0.05;
     /** A range cannot split while it moves, so one that is too large is given this long first. */
     private static final long SPLIT_FIRST_MILLIS = 3000;
@@ -22,6 +26,9 @@ final class Moves {
     private final Orders orders;
     private final double[] sending;
     private final double[] receiving;
+    /** By server: it has a new crowd, or is getting one. Its other copies wait for that minute. */
+    private final boolean[] surging;
+
     private final List<Piece> urgent = new ArrayList<>();
     private final List<Piece> others = new ArrayList<>();
 
@@ -29,11 +36,15 @@ final class Moves {
         this.sites = sites;
         this.orders = orders;
         sending = new double[sites.all.size()];
+        surging = new boolean[sites.all.size()];
         receiving = new double[sites.all.size()];
     }
 
     /** Takes every piece, once the goals are final. */
     void note(Piece piece) {
+        if (piece.isRising() && piece.surgeWork > LEAST_SURGE_WORK) {
+            Stream.concat(piece.now.stream(), piece.goal.stream()).forEach(site -> surging[site.index] = true);
+        }
         if (piece.arriving != null) {
             charge(piece, piece.arriving);
         }
@@ -91,6 +102,9 @@ final class Moves {
             return false;
         }
         Site leader = sites.get(piece.state.leader());
+        if (rationed && !isUrgent(piece) && !piece.isCrowded() && (surging[leader.index] || surging[receiver.index])) {
+            return false;
+        }
         if (rationed && sending[leader.index] >= budget) {
             piece.now.stream()
                     .filter(site -> site.mayLead() && sending[site.index] < budget / 2)

@@ -126,7 +126,7 @@ public final class Planner {
         List<Long> remembered = sameServers ? memory.goalAt(piece.span.start()) : List.of();
         if (!remembered.isEmpty()) {
             List<Site> earlier = remembered.stream().map(sites::get).toList();
-            if (earlier.stream().allMatch(site -> site.accepts() || piece.now.contains(site))) {
+            if (earlier.stream().allMatch(site -> (site.accepts() && !site.unfit) || piece.now.contains(site))) {
                 goal = earlier;
             }
         }

@@ -39,6 +39,8 @@ final class Site {
     boolean small;
     /** How near it has lately been to saturation, by its own measurement: 0 to 1. */
     double busy;
+    /** It gets no replica that could as well stay where it is, and no lead. */
+    boolean unfit;
     /** What it can carry, in mean servers. */
     double scale = 1;
     /** Its fair part of one copy of everything. All shares add up to the number of copies. */
@@ -94,6 +96,11 @@ final class Site {
             }
         }
         return crowding;
+    }
+
+    /** For a move that no repair needs. */
+    boolean canRelieve(Site old, List<Site> group) {
+        return !unfit && canReplace(old, group);
     }
 
     /** Whether this server can take the place of {@code old} without crowding the group into fewer zones or machines. */

@@ -78,7 +78,9 @@ final class Sites {
                         canSpare && planners.contains(id));
                 site.cores = machines.cores(state.hardware());
                 site.small = site.cores > 0 && Machines.spare(state.hardware().getMachineCores()) == 0;
-                site.busy = state.busy();
+                site.busy = Math.min(1, state.busy());
+                // A layout must give every server its share.
+                site.unfit = state.busy() >= ServerState.UNFIT && cluster.forecast() == null;
                 all.add(site);
                 byId.put(site.id, site);
             }

@@ -523,6 +523,14 @@ class PlannerTest {
                 .hasSize(servers / 3);
     }
 
+    /** For half a minute, all traffic is new. */
+    private static void rise(ModelCluster cluster) {
+        cluster.setReports(range -> with(range, Traffic.NONE, null));
+        IntStream.range(0, 30).forEach(_ -> cluster.round());
+        cluster.setReports(range -> range);
+        rest(cluster);
+    }
+
     private static RangeState with(RangeState range, Traffic usual, @Nullable Order pending) {
         return new RangeState(
                 range.range(),
@@ -558,23 +566,49 @@ class PlannerTest {
     @Test
     void aRisingCrowdIsHalvedWhileItsServersHaveNoRoomForItToDouble() {
         ModelCluster cluster = grown("abc".repeat(8));
-        cluster.setReports(range -> with(range, Traffic.NONE, null));
         fill(cluster, 30_000, 7000);
+        rise(cluster);
 
         assertThat(hosts(cluster)).hasSize(6);
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 0.5, 7500, 6", "4, 0.5, 14000, 3", "4, 1, 7500, 3", "2, 1, 5000, 3"})
+    @CsvSource({"2, 0.5, 7500, 6", "4, 0.5, 14000, 3", "4, 0.95, 7500, 3", "2, 1, 4000, 3"})
     void aCrowdCostsASmallMachineMoreButASmallCrowdFillsNone(int cores, double busy, double writes, int servers) {
         ModelCluster cluster = grown("abc".repeat(8));
         holders(cluster).forEach(node -> cluster.install(node, node.intValue(), cores));
         fill(cluster, writes, 7000);
-        cluster.setReports(range -> with(range, Traffic.NONE, null));
         measure(cluster, hosts(cluster), () -> busy);
-        rest(cluster);
+        rise(cluster);
 
         assertThat(hosts(cluster)).hasSize(servers);
+    }
+
+    @Test
+    void aCrowdGoesToOtherServersOnceThoseThatItWasMeantForAreUnfit() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        fill(cluster, 30_000, 7000);
+        Set<Long> first = hosts(cluster);
+        Set<Long> fit = holders(cluster).stream()
+                .filter(node -> !first.contains(node))
+                .collect(groupingBy(node -> node % 3))
+                .values()
+                .stream()
+                .map(List::getFirst)
+                .collect(toSet());
+        measure(cluster, fit, () -> 0.3);
+        measure(cluster, first, () -> 1);
+        cluster.round();
+        Set<Long> begun = hosts(cluster);
+        assertThat(begun).hasSizeBetween(4, 5).doesNotContainAnyElementsOf(fit);
+
+        Set<Long> unfit = holders(cluster).stream()
+                .filter(node -> !begun.contains(node) && !fit.contains(node))
+                .collect(toSet());
+        measure(cluster, unfit, () -> ServerState.UNFIT);
+        IntStream.range(0, 8).forEach(_ -> cluster.round());
+
+        assertThat(hosts(cluster)).doesNotContainAnyElementsOf(unfit).containsAnyElementsOf(fit);
     }
 
     @Test

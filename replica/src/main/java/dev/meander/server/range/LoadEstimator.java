@@ -3,6 +3,7 @@ package dev.meander.server.range;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.util.concurrent.AtomicDouble;
 import dev.meander.geo.Span;
+import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Machines;
 import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
@@ -37,6 +38,9 @@ public final class LoadEstimator {
     private static final double FULL_QUEUE_NANOS = 20e6;
     /** A round trip that stays long for minutes is put down to distance. */
     private static final double DISTANCE_PER_PERIOD = 0.002;
+
+    /** A straggler often looks well for some seconds between its spells. */
+    private static final long UNFIT_NANOS = 20_000_000_000L;
 
     private static final int LASTING_PERIODS = 4;
     private static final long PERIOD_NANOS = 500_000_000;
@@ -78,6 +82,7 @@ public final class LoadEstimator {
     private final Queue<Double> periods = EvictingQueue.create(LASTING_PERIODS);
 
     private final CrowdDelay crowdDelay = new CrowdDelay();
+    private long unfitNanos = Long.MIN_VALUE / 2;
     private long tickNanos;
     private long periodNanos;
     /** Of recent ticks. It shows a loop that waits for its core, which its own processor time does not. */
@@ -142,9 +147,11 @@ public final class LoadEstimator {
         return busy;
     }
 
-    /** The least that the busiest of its loop, its query threads and its network has had to do in the last two seconds, or more if a crowd's steps wait. */
+    /** The least that the busiest of its loop, its query threads and its network has had to do in the last two seconds, or more if a crowd's steps wait. See {@link ServerState#busy}. */
     public double lastingBusy() {
-        return Math.max(Collections.min(periods), crowdDelay.busy());
+        return tickNanos - unfitNanos < UNFIT_NANOS
+                ? ServerState.UNFIT
+                : Math.max(Collections.min(periods), crowdDelay.busy());
     }
 
     /** An entry with so many steps has taken so long to be complete. */
@@ -260,6 +267,7 @@ public final class LoadEstimator {
         boolean late = nowNanos - tickNanos > services.settings().nanos(Setting.TICK_MS) + LATE_NANOS;
         lateShare += ((late ? 1 : 0) - lateShare) * LATE_PER_TICK;
         tickNanos = nowNanos;
+        unfitNanos = peers.isStraggling() ? nowNanos : unfitNanos;
         crowdShare = searchesCrowd && queueNanos() > CHOKED_NANOS
                 ? Math.max(LEAST_CROWD_SHARE, crowdShare * SHARE_KEPT_PER_TICK)
                 : Math.min(1, crowdShare + SHARE_REGAINED_PER_TICK);

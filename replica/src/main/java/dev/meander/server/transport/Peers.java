@@ -213,6 +213,11 @@ public final class Peers {
         return starvation.isNear();
     }
 
+    /** This server. */
+    public boolean isStraggling() {
+        return starvation.isStraggling();
+    }
+
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
     public boolean canLead(long node) {
         Peer peer = peers.get(node);
