@@ -1,11 +1,9 @@
 package dev.meander.net;
 
 import com.google.common.util.concurrent.Futures;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 
 /** Threads that share a loop's work for a moment. They are made when first needed, and end after a minute unused. */
@@ -20,25 +18,25 @@ final class Helpers {
         this.pool = Executors.newCachedThreadPool(threads);
     }
 
-    /** The caller runs the first task, and then any that no helper has started, so a busy machine costs it no wait. */
-    void run(List<Runnable> tasks) {
-        List<FutureTask<Void>> futures = new ArrayList<>(tasks.size());
-        for (Runnable task : tasks) {
-            futures.add(new FutureTask<>(task, null));
-        }
+    /** Does nothing once they are closed. */
+    void fork(Runnable task) {
         if (!pool.isShutdown()) {
-            futures.subList(1, futures.size()).forEach(pool::execute);
+            pool.execute(task);
         }
-        futures.forEach(FutureTask::run);
+    }
+
+    void join(Future<?> work) {
+        if (work.isDone()) {
+            Futures.getUnchecked(work);
+            return;
+        }
         long began = System.nanoTime();
-        for (FutureTask<Void> future : futures) {
-            while (!future.isDone() && System.nanoTime() - began < SPIN_NANOS) {
-                Thread.onSpinWait();
-            }
-            long spun = System.nanoTime();
-            Futures.getUnchecked(future);
-            sleptNanos += System.nanoTime() - spun;
+        while (!work.isDone() && System.nanoTime() - began < SPIN_NANOS) {
+            Thread.onSpinWait();
         }
+        long spun = System.nanoTime();
+        Futures.getUnchecked(work);
+        sleptNanos += System.nanoTime() - spun;
     }
 
     /** For how long the caller has waited for them in all. It was neither idle nor starved then. */

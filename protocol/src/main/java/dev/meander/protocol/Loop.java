@@ -1,7 +1,8 @@
 package dev.meander.protocol;
 
-import java.util.List;
+import com.google.common.util.concurrent.Futures;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -9,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The one thread that owns a server's or a client's state, with its clocks and randomness. Code that takes nothing else
- * from the world runs unchanged in the simulator. Only {@link #execute} and {@link #nanos} may be called from other
+ * from the world runs unchanged in the simulator. Only {@link #execute}, {@link #nanos} and {@link #inLoop} may be called from other
  * threads.
  */
 public interface Loop extends Executor {
@@ -61,9 +62,19 @@ public interface Loop extends Executor {
         return 1;
     }
 
-    /** From the loop only. Runs the tasks, on several threads if it has them, and returns when all have ended. */
-    default void runTogether(List<Runnable> tasks) {
-        tasks.forEach(Runnable::run);
+    /** From any thread: whether it is this one. */
+    default boolean inLoop() {
+        return true;
+    }
+
+    /** From the loop only. Runs a short task on another thread, if it has one. The task must not throw. */
+    default void fork(Runnable task) {
+        execute(task);
+    }
+
+    /** From the loop only. Waits for work that a {@link #fork} has begun, and throws if that has. */
+    default void join(Future<?> work) {
+        Futures.getUnchecked(work);
     }
 
     /**

@@ -212,7 +212,7 @@ final class NodeHost implements Host {
     @Override
     public void setCores(double cores) {
         replicas.loadEstimator.setCores(cores);
-        replicas.batcher.setCores(cores);
+        replicas.parallelApply.setCores(cores);
     }
 
     @Override

@@ -294,6 +294,12 @@ public final class GroundState implements RangeState {
         return absent.isEmpty();
     }
 
+    /** All ranges share the log of the history. */
+    @Override
+    public boolean isSelfContained() {
+        return resident() && opening.isEmpty() && !counting && history.layers() == 0;
+    }
+
     /** A patch that leads out of the range is answered with the whole item. */
     @Override
     public boolean mayHaveLargeResult(Command command) {

@@ -117,7 +117,7 @@ public final class StepService {
         Gathering gathering = new Gathering();
         byRange.put(range, gathering);
         long began = services.loop().nanos();
-        Runnable propose = () -> replicas.batcher.addGathered(() -> {
+        Runnable propose = () -> replicas.batcher.add(() -> {
             passed(ServerStage.GROUND_QUEUE, began);
             byRange.remove(range, gathering);
             take(range, gathering.calls, began + LEADER_WAIT_NANOS);
@@ -204,7 +204,8 @@ public final class StepService {
             all.addAllDisks(replicas.rollback.progressOf(List.of(replica.raft().members())));
         }
         survey();
-        all.setAllWritable(allWritableNanos != 0).setNotesFull(replica.state().noteBytes() > mostNoteBytes);
+        all.setAllWritable(allWritableNanos != 0)
+                .setNotesFull(replica.changingState().noteBytes() > mostNoteBytes);
         all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
         StepCall.answer(calls, all.build(), (request, reply) -> addHints(request, replica, reply));
     }

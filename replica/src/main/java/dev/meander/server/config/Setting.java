@@ -48,6 +48,12 @@ public enum Setting {
             0,
             1024,
             "One runs the ranges and the others answer searches, or 1 does both; 0 to suit the cores"),
+    APPLY_SHARE_BYTES(
+            "apply.share-bytes",
+            0,
+            0,
+            1 << 30,
+            "Bytes of committed entries from which other threads apply them beside the loop; less makes writes quicker, and costs processor time; 0 to suit the cores"),
     MEMORY_MB(
             "memory.mb",
             0,

@@ -18,8 +18,12 @@ public final class Settings {
     private static final int MIN_RANGES_IN_MEMORY = 8;
 
     /** These may rightly differ between servers. */
-    private static final Set<Setting> OF_THE_MACHINE =
-            EnumSet.of(Setting.THREADS, Setting.MEMORY_MB, Setting.SNAPSHOT_MB_PER_S, Setting.WRITES_MAX_PENDING);
+    private static final Set<Setting> OF_THE_MACHINE = EnumSet.of(
+            Setting.THREADS,
+            Setting.APPLY_SHARE_BYTES,
+            Setting.MEMORY_MB,
+            Setting.SNAPSHOT_MB_PER_S,
+            Setting.WRITES_MAX_PENDING);
 
     private final Map<Setting, Long> values = new EnumMap<>(Setting.class);
     private final Heap heap;

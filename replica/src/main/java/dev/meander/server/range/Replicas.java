@@ -103,7 +103,7 @@ public final class Replicas {
     private final ReplicaTable table;
     private final Lifecycle lifecycle;
     private final SplitMergeApplier splitMergeApplier;
-    private final ParallelApply parallelApply;
+    public final ParallelApply parallelApply;
     /** The replicas that have been woken since any last took a turn. None is in it twice. */
     private final List<Replica> woken = new ArrayList<>();
 
@@ -132,7 +132,10 @@ public final class Replicas {
                 services.loop().random().nextLong(1, Long.MAX_VALUE),
                 services.loop().nanos());
         this.table = new ReplicaTable(services, saved.removed());
-        this.persistence = new Persistence(services, table, rollback, scheduler::beginSoon, disk, saved);
+        this.parallelApply = new ParallelApply(
+                services.loop(), services.settings(), () -> persistence().changesSoFar());
+        this.persistence =
+                new Persistence(services, table, rollback, scheduler::beginSoon, parallelApply::finishAll, disk, saved);
         this.syncMonitor = new SyncMonitor(services.loop(), intervals, persistence.work);
         this.disk = disk;
         this.history = history;
@@ -155,6 +158,7 @@ public final class Replicas {
                 logBudget,
                 postRestartRetention,
                 scheduler,
+                parallelApply,
                 persistence,
                 residency,
                 new Host());
@@ -167,9 +171,6 @@ public final class Replicas {
                 new Remnants(services, disk, persistence, saved.remnants()),
                 history,
                 this::redeliver);
-        this.parallelApply = new ParallelApply(
-                services.loop(),
-                services.settings().applyThreads(services.loop().processors()));
         this.splitMergeApplier = new SplitMergeApplier(services, table, lifecycle, persistence, states);
         this.snapshotReceiver =
                 new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
@@ -488,16 +489,19 @@ public final class Replicas {
 
     /** Before the first of the woken replicas takes its turn. */
     private void applyTogether() {
-        if (woken.size() > 1 && parallelApply.hasThreads()) {
-            long now = services.loop().nanos();
-            List<ParallelApply.Job> jobs = new ArrayList<>(woken.size());
+        if (!woken.isEmpty() && parallelApply.hasThreads()) {
+            long bytes = 0;
             for (Replica replica : woken) {
-                ParallelApply.Job job = replica.applyJob(now);
-                if (job != null) {
-                    jobs.add(job);
-                }
+                bytes += replica.bytesToApply();
             }
-            parallelApply.run(jobs, persistence.changes());
+            if (parallelApply.isWorthSharing(bytes)) {
+                long now = services.loop().nanos();
+                // Making room for an import may wake others.
+                for (int i = 0; i < woken.size(); i++) {
+                    woken.get(i).queueApplying(now);
+                }
+                parallelApply.start(bytes);
+            }
         }
         woken.clear();
     }
@@ -752,7 +756,7 @@ public final class Replicas {
     private final class RoundOutput implements ReplicaScheduler.Output {
         @Override
         public boolean deliverToSelf() {
-            return peers.deliverToSelf(inbox::deliver);
+            return peers.deliverToSelf(inbox::deliver) || parallelApply.finishDone();
         }
 
         @Override

@@ -150,6 +150,17 @@ public final class SimLoop implements Loop {
         runAfter(world.now() - computer.missedNanos() + Math.max(turnNanos, computer.trueDuration(delayNanos)), task);
     }
 
+    @Override
+    public boolean inLoop() {
+        return running;
+    }
+
+    /** Late enough for the loop to do other things meanwhile. */
+    @Override
+    public void fork(Runnable task) {
+        at(world.now() + world.between(20 * MICROS, 2 * MILLIS), task);
+    }
+
     /** The loop goes on meanwhile, so that the result may be out of date when it comes. */
     @Override
     public <T> void compute(Supplier<T> work, Consumer<T> then) {

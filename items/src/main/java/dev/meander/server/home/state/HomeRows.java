@@ -110,6 +110,10 @@ public final class HomeRows {
         return durable;
     }
 
+    boolean isBeingRead() {
+        return !reads.isEmpty();
+    }
+
     void endRead(long begun) {
         checkState(reads.remove(begun), "a read ends twice");
     }

@@ -285,6 +285,11 @@ public final class HomeState implements RangeState {
         return false;
     }
 
+    @Override
+    public boolean isSelfContained() {
+        return resident() && !rows.isBeingRead() && (counts == null || counts.isKnown());
+    }
+
     private List<ItemName> namesToRead(HomeBatch batch) {
         List<ItemName> names = PackedItems.names(batch.getInsert().getItems());
         if (!batch.getFresh()) {

@@ -29,7 +29,7 @@ final class Expirer {
     /** Starts deletes until so many are running, as far as the queues that they join have room to spare. */
     void tick(int most) {
         long expired = home.time.expiredMillis();
-        if (expired != 0 && home.state.mayBeDue(expired) && running.size() < most) {
+        if (expired != 0 && home.state().mayBeDue(expired) && running.size() < most) {
             delete(expired, most);
         }
         if (expired != 0 && running.size() < most) {
@@ -39,7 +39,7 @@ final class Expirer {
 
     private void delete(long expired, int most) {
         Set<ItemName> due = new LinkedHashSet<>();
-        nextKey = home.state.table().due(nextKey, expired, name -> {
+        nextKey = home.state().table().due(nextKey, expired, name -> {
             ItemName item = new ItemName(name);
             if (!running.contains(item)) {
                 due.add(item);
@@ -47,7 +47,7 @@ final class Expirer {
             return running.size() + due.size() < most;
         });
         List<Due> oldestFirst = due.stream()
-                .map(name -> new Due(name, home.state.table().get(name)))
+                .map(name -> new Due(name, home.state().table().get(name)))
                 .sorted(Comparator.comparingLong(item -> item.row.deadline()))
                 .toList();
         for (Due item : oldestFirst) {

@@ -77,9 +77,9 @@ final class ExpiryClock {
 
     /** Once the home has applied all that earlier leaders have logged, and before any write. */
     void resume() {
-        time = home.state.hasExpiring()
-                ? home.state.time()
-                : home.state.time().toBuilder()
+        time = home.state().hasExpiring()
+                ? home.state().time()
+                : home.state().time().toBuilder()
                         .clearHorizonMs()
                         .clearShortfallUntilMs()
                         .build();
@@ -144,7 +144,7 @@ final class ExpiryClock {
     /** Whether there is reason for an entry even without writes. */
     boolean hasNews() {
         long unlogged = time.getReachedMs() - proposed.getReachedMs();
-        return (home.state.hasExpiring() && unlogged >= IDLE_MILLIS / 2)
+        return (home.state().hasExpiring() && unlogged >= IDLE_MILLIS / 2)
                 || (!time.equals(proposed)
                         && !time.toBuilder()
                                 .setReachedMs(proposed.getReachedMs())
@@ -184,12 +184,14 @@ final class ExpiryClock {
             release(cluster.isCurrent() ? waiters.size() : 0);
             return;
         }
-        boolean expiring = home.state.hasExpiring();
+        boolean expiring = home.state().hasExpiring();
         if (waiters.isEmpty() && !expiring) {
             return;
         }
         boolean all = now() - allAskedAt >= (lastHeard.equals(home.voters()) ? IDLE_MILLIS : LACKING_MILLIS);
-        if (all || !waiters.isEmpty() || (now() - endedAt >= DUE_MILLIS && home.state.mayBeDue(expectedMillis()))) {
+        if (all
+                || !waiters.isEmpty()
+                || (now() - endedAt >= DUE_MILLIS && home.state().mayBeDue(expectedMillis()))) {
             new Round(all, OptionalLong.empty(), now()).begin();
         }
     }
@@ -262,7 +264,7 @@ final class ExpiryClock {
 
         /** The time to set the clocks to, or 0 if it cannot be told yet. */
         long restartMillis(long now) {
-            if (time.getReachedMs() == 0 && !home.state.hasExpiring()) {
+            if (time.getReachedMs() == 0 && !home.state().hasExpiring()) {
                 return readings.clusterMillis(now);
             }
             if (time.getReachedMs() != 0 && !time.getMended()) {

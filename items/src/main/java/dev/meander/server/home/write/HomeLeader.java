@@ -41,7 +41,7 @@ final class HomeLeader {
     final Services services;
     final Replicas replicas;
     final GroundCaller ground;
-    final HomeState state;
+    private final HomeState state;
     final HomeLog log;
     final ExpiryClock time;
 
@@ -94,12 +94,18 @@ final class HomeLeader {
                 && replica.holdChanges() == holdChanges;
     }
 
+    HomeState state() {
+        // Once the replica follows, other threads apply its entries.
+        replica.finishApplying();
+        return state;
+    }
+
     void submit(Request request) {
         if (!resumed) {
             early.add(request);
             return;
         }
-        Cut drop = state.cuts().closing(request.name);
+        Cut drop = state().cuts().closing(request.name);
         if (drop != null) {
             request.reply.accept(failed(whyClosed(request.name, drop)));
             return;
@@ -161,8 +167,8 @@ final class HomeLeader {
         if (!resumed && replica.applied() >= inheritedIndex) {
             resumed = true;
             time.resume();
-            services.clock().observeRecent(state.highestVersion());
-            services.clock().observe(state.forgotten());
+            services.clock().observeRecent(state().highestVersion());
+            services.clock().observe(state().forgotten());
             resume(_ -> true);
         }
         if (!early.isEmpty() && resumed) {
@@ -174,7 +180,7 @@ final class HomeLeader {
 
     /** Finishes these of the pending changes, which nobody else is doing. */
     void resume(Predicate<Change> which) {
-        state.pending().stream().filter(pending -> which.test(pending.change)).forEach(pending -> {
+        state().pending().stream().filter(pending -> which.test(pending.change)).forEach(pending -> {
             services.counters().count(CHANGES_RESUMED);
             ItemWrite itemWrite = new ItemWrite(this, pending.name);
             itemWrites.put(pending.name, itemWrite);

@@ -80,7 +80,7 @@ final class HomeLog {
 
     void add(ItemWrite itemWrite) {
         Write write = itemWrite.write();
-        Failure unfit = RestoreFence.whyNotLogged(itemWrite.name, write, home.state, home.services);
+        Failure unfit = RestoreFence.whyNotLogged(itemWrite.name, write, home.state(), home.services);
         if (unfit != null) {
             itemWrite.refuseSoon(unfit);
             return;
@@ -123,7 +123,7 @@ final class HomeLog {
     }
 
     private long nextVersion() {
-        return Math.max(highestVersion, home.state.highestVersion()) + 1;
+        return Math.max(highestVersion, home.state().highestVersion()) + 1;
     }
 
     private Failure outOfVersions() {

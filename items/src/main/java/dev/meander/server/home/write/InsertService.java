@@ -176,7 +176,7 @@ public final class InsertService {
     }
 
     private static boolean mayBeUndone(InsertRequest request, HomeLeader home) {
-        return request.getDoubt() != 0 && request.getDoubt() >= home.state.forgotten();
+        return request.getDoubt() != 0 && request.getDoubt() >= home.state().forgotten();
     }
 
     private void begin(NewItems items, Consumer<Message.Builder> reply) {
@@ -190,7 +190,7 @@ public final class InsertService {
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));
         } else if (mayBeUndone(items.request, leader)
-                || leader.state.wouldSkip(items.request.getId(), items.sample())) {
+                || leader.state().wouldSkip(items.request.getId(), items.sample())) {
             // It is not logged. It has waited for its turn, which paces the single writes that follow.
             skipped += items.size();
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));

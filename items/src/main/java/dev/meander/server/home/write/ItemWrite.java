@@ -124,7 +124,7 @@ final class ItemWrite implements GroundCaller.Sender {
             refuseSoon(refusal);
             return;
         }
-        if (home.state.rows().knows(name)) {
+        if (home.state().rows().knows(name)) {
             look(next);
         } else {
             home.fetch(name, known -> {
@@ -143,9 +143,9 @@ final class ItemWrite implements GroundCaller.Sender {
         cell = write.getDelete() || write.getPatch().getKeepPosition()
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
-        long origin = home.state.table().cell(name);
-        originVersion = needsInspection(write) ? home.state.table().get(name).version() : 0;
-        fresh = origin == HomeRow.NOWHERE && home.state.table().get(name).equals(HomeRow.ABSENT);
+        long origin = home.state().table().cell(name);
+        originVersion = needsInspection(write) ? home.state().table().get(name).version() : 0;
+        fresh = origin == HomeRow.NOWHERE && home.state().table().get(name).equals(HomeRow.ABSENT);
         check(origin);
     }
 
@@ -390,7 +390,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
         private void answered(StepReply.Result result, ByteString attributes) {
             inspection = null;
-            if (home.state.isDropped(name, originVersion)) {
+            if (home.state().isDropped(name, originVersion)) {
                 // What a dropped item held says nothing about a write that finds no item.
                 log(ByteString.EMPTY);
             } else if (result == StepReply.Result.SUPERSEDED) {

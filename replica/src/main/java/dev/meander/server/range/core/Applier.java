@@ -3,12 +3,14 @@ package dev.meander.server.range.core;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.schedule.ReplicaScheduler;
 import dev.meander.server.range.state.Commands;
+import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
@@ -20,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a replica's committed entries, as far as its rows are in memory and the checkpoints keep up. */
 final class Applier {
-    /** Of one range's entries in one parallel run, during which the loop does nothing else. */
+    /** Of one range's entries in one job, for which the loop may have to wait. */
     private static final long MAX_JOB_BYTES = 64 << 10;
 
-    /** Of the rows that one thread changes in such a run. A patch of a few bytes changes a whole row. */
+    /** The loop applies less sooner than a thread that it would wait for. */
+    private static final long MIN_EXCLUSIVE_BYTES = 2 << 10;
+
+    /** Of the rows that one job changes. A patch of a few bytes changes a whole row. */
     private static final long MAX_CHANGED_BYTES = 1 << 20;
 
     private final Replica replica;
@@ -31,9 +36,16 @@ final class Applier {
     private final ReplicaHost.Store store;
     private final ReplicaHost.Memory memory;
     private final ReplicaScheduler scheduler;
+    private final ParallelApply parallelApply;
     private final Peers peers;
     private final Raft raft;
     private long applied;
+
+    /** While there is one, the state may be ahead of {@link #applied}. */
+    private ParallelApply.@Nullable Task task;
+
+    /** The entry at which the last job stopped short. */
+    private long leftForLoop;
 
     /** The last entry whose rows had to be read first, and when that was found. */
     private long unread;
@@ -46,6 +58,7 @@ final class Applier {
         this.store = parts.store();
         this.memory = parts.memory();
         this.scheduler = parts.scheduler();
+        this.parallelApply = parts.parallelApply();
         this.peers = parts.peers();
         this.raft = replica.raft();
         this.applied = applied;
@@ -89,32 +102,64 @@ final class Applier {
         }
     }
 
-    /** The next committed entries, for another thread to apply as far as they are writes. Null if there are none. */
-    ParallelApply.@Nullable Job job(long nowNanos) {
-        // A range that an import finds empty may leave memory instead.
-        boolean mayLeave = memory.isImporting() && replica.state().items() == 0;
-        if (!mayApply() || mayLeave || store.isBacklogged()) {
-            return null;
+    long bytesForJob() {
+        return task != null || applied == raft.commit()
+                ? 0
+                : Math.min(MAX_JOB_BYTES, raft.committedBytesAfter(applied));
+    }
+
+    /** Has another thread apply the next committed entries, as far as they are writes. */
+    void queueJob(long nowNanos) {
+        if (!mayApply() || leftForLoop > applied || store.isBacklogged()) {
+            return;
         }
-        if (replica.state().resident()) {
+        RangeState state = replica.changingState();
+        // A range that an import finds empty may leave memory instead.
+        if (memory.isImporting() && state.items() == 0) {
+            return;
+        }
+        if (state.resident()) {
             replica.use(nowNanos);
-            return new Writes(null);
+            // A home's leader reads its rows for every write.
+            boolean exclusive = !state.isSelfContained() || (replica.kind() == RangeKind.HOME && raft.isLeader());
+            if (!exclusive || bytesForJob() >= MIN_EXCLUSIVE_BYTES) {
+                task = parallelApply.add(new Writes(null, exclusive, nowNanos), exclusive);
+            }
+            return;
         }
         Command next = memory.isImporting() ? commandAt(applied + 1) : Command.getDefaultInstance();
         // A read makes room for itself, and could evict the rows of a range that already has its job.
-        return replica.state().importsWithoutReading(next) && memory.prepare(replica, next, nowNanos)
-                ? new Writes(next)
-                : null;
+        if (replica.state().importsWithoutReading(next) && memory.prepare(replica, next, nowNanos)) {
+            task = parallelApply.add(new Writes(next, true, nowNanos), true);
+        }
+    }
+
+    void finishJob() {
+        if (task != null) {
+            task.finish();
+        }
+    }
+
+    /** A state that has a job is told by its next job, or in the turn that follows this one's end. */
+    void progressed(long complete, long nowNanos) {
+        if (task == null) {
+            replica.changingState().progressed(applied, complete, nowNanos);
+        }
     }
 
     Command commandAt(long index) {
-        Leadership leadership = replica.leadership().orElse(null);
-        Command proposed = leadership == null ? null : leadership.proposed(index);
+        Command proposed = proposedAt(index);
         return proposed == null ? Commands.of(raft.entry(index)) : proposed;
+    }
+
+    private @Nullable Command proposedAt(long index) {
+        Leadership leadership = replica.leadership().orElse(null);
+        return leadership == null ? null : leadership.proposed(index);
     }
 
     private boolean mayApply() {
         return applied < raft.commit()
+                && task == null
                 && replica.status == Status.ACTIVE
                 && !replica.isQuarantined()
                 && !memory.isLoading(replica);
@@ -155,7 +200,7 @@ final class Applier {
             case SPLIT, MERGE -> host.reshape(replica, command);
             case ACTION_NOT_SET -> {}
             default -> {
-                return applyToRows(command, store.changes());
+                return applyToRows(command, store.changesSoFar());
             }
         }
         return null;
@@ -163,48 +208,60 @@ final class Applier {
 
     private @Nullable Object applyToRows(Command command, Changes changes) {
         checkState(replica.descriptor().getFrozenInto() == 0, "range %s changes behind its freeze", replica.id());
-        return replica.state().apply(command, changes);
+        return replica.changingState().apply(command, changes);
     }
 
+    /** The command is null unless it has been parsed already. */
+    private record Committed(LogEntry entry, @Nullable Command command) {}
+
+    /** It has its own list of the entries, since the loop goes on changing the log. */
     private final class Writes implements ParallelApply.Job {
+        private final List<Committed> entries = new ArrayList<>(2);
         private final List<@Nullable Object> results = new ArrayList<>(2);
+        private final long appliedBefore = applied;
+        private final long complete = replica.complete();
+        private final boolean exclusive;
+        private final long queuedNanos;
 
-        /** Of a range that an import is filling on the disk: the one entry that it is prepared for. */
-        private final @Nullable Command prepared;
-
-        Writes(@Nullable Command prepared) {
-            this.prepared = prepared;
-        }
-
-        @Override
-        public long bytes() {
-            return Math.min(MAX_JOB_BYTES, raft.committedBytesAfter(applied));
-        }
-
-        @Override
-        public void apply(Changes changes) {
+        /** @param prepared of a range that an import is filling on the disk: the one entry that it is prepared for */
+        Writes(@Nullable Command prepared, boolean exclusive, long nowNanos) {
+            this.exclusive = exclusive;
+            this.queuedNanos = nowNanos;
             long bytes = 0;
             long last = prepared == null ? raft.commit() : applied + 1;
             for (long index = applied + 1; index <= last && bytes < MAX_JOB_BYTES; index++) {
                 LogEntry entry = raft.entry(index);
-                Command command = prepared == null ? commandAt(index) : prepared;
-                if ((!command.hasSteps() && !command.hasHome())
-                        || changes.bytes() > MAX_CHANGED_BYTES
-                        || replica.state().mayHaveLargeResult(command)) {
-                    return;
-                }
-                results.add(applyToRows(command, changes));
+                entries.add(new Committed(entry, prepared == null ? proposedAt(index) : prepared));
                 bytes += entry.getCommand().size();
             }
         }
 
         @Override
+        public void apply(Changes changes) {
+            RangeState state = replica.changingState();
+            state.progressed(appliedBefore, complete, queuedNanos);
+            for (Committed next : entries) {
+                Command command = next.command == null ? Commands.of(next.entry) : next.command;
+                if ((!command.hasSteps() && !command.hasHome())
+                        || (command.hasHistory() && !exclusive)
+                        || changes.bytes() > MAX_CHANGED_BYTES
+                        || state.mayHaveLargeResult(command)) {
+                    return;
+                }
+                results.add(applyToRows(command, changes));
+            }
+        }
+
+        @Override
         public void finish() {
+            task = null;
             for (Object result : results) {
                 applied++;
                 store.changed(replica);
                 settle(result, replica.leadership().orElse(null));
             }
+            leftForLoop = results.size() < entries.size() ? applied + 1 : 0;
+            replica.wake();
         }
     }
 }

@@ -537,7 +537,7 @@ public final class Leadership {
         @Override
         public long layers() {
             return replica.kind() == RangeKind.GROUND
-                    ? replica.state().history().layers()
+                    ? replica.changingState().history().layers()
                     : 0;
         }
 

@@ -18,7 +18,6 @@ import dev.meander.server.config.Setting;
 import dev.meander.server.lease.LeaseHolder;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.server.range.health.Quarantine;
-import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.Step;
@@ -33,7 +32,6 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.ReaderReport;
 import dev.meander.wire.ReplicaRecord;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
 public final class Replica implements Member {
@@ -107,7 +105,7 @@ public final class Replica implements Member {
         this.span = Wire.span(descriptor);
         this.kind = RangeKind.of(descriptor);
         this.state = state;
-        this.storedIn = store.changes().number();
+        this.storedIn = store.changesSoFar().number();
         this.status = status;
         this.raft = new Raft(
                 descriptor.getId(),
@@ -146,7 +144,16 @@ public final class Replica implements Member {
         return kind;
     }
 
+    /** On the loop, this {@linkplain #finishApplying finishes applying} first. So do not keep it for a later task. */
     public RangeState state() {
+        if (services.loop().inLoop()) {
+            finishApplying();
+        }
+        return state;
+    }
+
+    /** Without waiting for a thread that applies writes: only for what those leave alone, or for estimates. */
+    public RangeState changingState() {
         return state;
     }
 
@@ -326,7 +333,7 @@ public final class Replica implements Member {
         return ReplicaRecord.newBuilder()
                 .setRange(descriptor)
                 .setReplica(self)
-                .setMeta(state.meta())
+                .setMeta(state().meta())
                 .setRaft(raft.state(applied()))
                 .build();
     }
@@ -417,8 +424,19 @@ public final class Replica implements Member {
         tickedIndex = raft.lastIndex();
     }
 
-    public ParallelApply.@Nullable Job applyJob(long nowNanos) {
-        return applier.job(nowNanos);
+    /** Of the committed entries that {@link #queueApplying} would take. */
+    public long bytesToApply() {
+        return applier.bytesForJob();
+    }
+
+    /** Gives the next committed entries to other threads, if they can apply them. */
+    public void queueApplying(long nowNanos) {
+        applier.queueJob(nowNanos);
+    }
+
+    /** Afterwards no other thread changes the state, until the next {@link #queueApplying}. May raise {@link #applied}. */
+    public void finishApplying() {
+        applier.finishJob();
     }
 
     /** Does all that the last inputs have made possible. */
@@ -434,7 +452,7 @@ public final class Replica implements Member {
         }
         raftOutput.releaseIfCaughtUp();
         complete = Math.max(complete, role.lead(now));
-        state.progressed(applied(), complete, now);
+        applier.progressed(complete, now);
         if (kind == RangeKind.GROUND) {
             lease.progressed();
         }
@@ -472,8 +490,9 @@ public final class Replica implements Member {
     }
 
     public void replaceState(RangeState next) {
+        finishApplying();
         memory.cancel(this);
-        storedIn = store.changes().number();
+        storedIn = store.changesSoFar().number();
         services.layout().write(() -> state = next);
     }
 
@@ -511,6 +530,7 @@ public final class Replica implements Member {
 
     /** Gives up its leadership and its ties. */
     public void resign() {
+        finishApplying();
         quiescence.cut();
         role.resign();
         settleAccount();

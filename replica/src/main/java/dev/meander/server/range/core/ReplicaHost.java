@@ -4,6 +4,7 @@ import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.range.health.Quarantine;
 import dev.meander.server.range.health.SyncMonitor;
+import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.schedule.ProposalBatcher;
 import dev.meander.server.range.schedule.ReplicaScheduler;
 import dev.meander.server.range.state.PostRestartRetention;
@@ -29,6 +30,7 @@ public interface ReplicaHost extends PairGate.Records {
             LogBudget logBudget,
             PostRestartRetention postRestartRetention,
             ReplicaScheduler scheduler,
+            ParallelApply parallelApply,
             Store store,
             Memory memory,
             ReplicaHost host) {}
@@ -40,8 +42,8 @@ public interface ReplicaHost extends PairGate.Records {
         /** While true, applying waits for the disk. */
         boolean isBacklogged();
 
-        /** What the next checkpoint will write. */
-        Changes changes();
+        /** What the next checkpoint will write, without the rows of entries that other threads are applying. */
+        Changes changesSoFar();
 
         /** Has the next checkpoint write the replica's record. */
         void changed(Replica replica);

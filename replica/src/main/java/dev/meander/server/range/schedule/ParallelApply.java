@@ -1,27 +1,44 @@
 package dev.meander.server.range.schedule;
 
 import dev.meander.protocol.Loop;
+import dev.meander.server.config.Setting;
+import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Applies the committed entries of several ranges on several threads. Applying is half of what a write costs the loop,
- * nearly all of it cache misses, and no two ranges share any state.
+ * Applies the committed entries of several ranges on helper threads, while the loop goes on. Applying is nearly all cache
+ * misses and waits for searches, and no two ranges share any state.
  *
- * <p>The loop takes part, and does nothing else until all have finished. So whatever else belongs to the loop needs no
- * lock, and a checkpoint is still a cut between two tasks.
+ * <p>A range's state belongs to its job until the loop has {@linkplain Task#finish finished} that. The loop does so when it
+ * finds the job done, or earlier if it needs the state.
  */
 public final class ParallelApply {
-    /** Some hundred writes. With fewer, waking a thread and waiting for it cost far more than the loop is spared. */
-    private static final long BYTES_PER_THREAD = 24 << 10;
+    /** Some four writes. For fewer, waking a thread costs the loop as much as applying them. */
+    private static final long MIN_BYTES = 1 << 10;
+
+    /** Some hundred writes, where a helper would take its core from the searches. */
+    private static final long MIN_BYTES_ON_FEW_CORES = 48 << 10;
+
+    /** One each for the loop and a helper, and two for searches. */
+    private static final int AMPLE_CORES = 4;
+
+    /** About half a millisecond of work, for which a further thread is woken. */
+    private static final long BYTES_PER_THREAD = 12 << 10;
+
+    /** Of the changed rows of a job whose buffer is kept for another. */
+    private static final long MAX_REUSED_BYTES = 8 << 10;
 
     /** One range's next entries. */
     public interface Job {
-        long bytes();
-
         /** On any thread. Touches nothing but the range's own state. */
         void apply(Changes changes);
 
@@ -30,41 +47,121 @@ public final class ParallelApply {
     }
 
     private final Loop loop;
-    /** The rows that each thread has changed, until they join the next checkpoint's. */
-    private final List<Changes> scratch;
+    private final Settings settings;
+    private final int helpers;
+    private final Supplier<Changes> checkpoint;
+    private final Queue<FutureTask<?>> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger awake = new AtomicInteger();
+    private final List<Task> unfinished = new ArrayList<>();
+    private final ArrayDeque<Changes> spare = new ArrayDeque<>();
+    private long minBytes;
 
-    /** {@code threads} includes the loop. */
-    public ParallelApply(Loop loop, int threads) {
+    /** The changed rows go to the changes of the next {@code checkpoint}. */
+    public ParallelApply(Loop loop, Settings settings, Supplier<Changes> checkpoint) {
         this.loop = loop;
-        this.scratch = Stream.generate(Changes::new).limit(threads).toList();
+        this.settings = settings;
+        this.helpers = settings.applyThreads(loop.processors()) - 1;
+        this.checkpoint = checkpoint;
+        setCores(1);
+    }
+
+    /** This server's share of its machine's. */
+    public void setCores(double cores) {
+        long chosen = settings.get(Setting.APPLY_SHARE_BYTES);
+        minBytes = chosen > 0 ? chosen : cores >= AMPLE_CORES ? MIN_BYTES : MIN_BYTES_ON_FEW_CORES;
     }
 
     public boolean hasThreads() {
-        return scratch.size() > 1;
+        return helpers > 0;
     }
 
-    /** Does nothing if there is too little to share: each range then applies its entries in its own turn. */
-    public void run(List<Job> jobs, Changes changes) {
-        long bytes = 0;
-        for (Job job : jobs) {
-            bytes += job.bytes();
+    /** If entries of this size in all are not, each range applies its own in its turn. */
+    public boolean isWorthSharing(long bytes) {
+        return bytes >= minBytes || (bytes > 0 && awake.get() > 0);
+    }
+
+    /** Queues the job. {@link #start} must follow. An {@code exclusive} job needs the loop to do nothing else meanwhile. */
+    public Task add(Job job, boolean exclusive) {
+        Task task = new Task(job, exclusive);
+        unfinished.add(task);
+        queue.add(task.work);
+        return task;
+    }
+
+    /** Wakes enough helpers for jobs of this size in all, and finishes the exclusive ones. */
+    public void start(long bytes) {
+        wake((int) Math.min(Math.min(helpers, unfinished.size()), 1 + bytes / BYTES_PER_THREAD));
+        finish(task -> task.exclusive);
+    }
+
+    /** Returns whether there were any. */
+    public boolean finishDone() {
+        return finish(task -> task.work.isDone());
+    }
+
+    public void finishAll() {
+        finish(_ -> true);
+    }
+
+    private boolean finish(Predicate<Task> which) {
+        if (unfinished.isEmpty()) {
+            return false;
         }
-        int threads = (int) Math.min(Math.min(scratch.size(), jobs.size()), bytes / BYTES_PER_THREAD);
-        if (threads < 2) {
-            return;
+        List<Task> due = new ArrayList<>();
+        unfinished.removeIf(task -> which.test(task) && due.add(task));
+        // The helpers begin with the oldest.
+        due.reversed().forEach(task -> task.work.run());
+        due.forEach(Task::finish);
+        return !due.isEmpty();
+    }
+
+    private void wake(int wanted) {
+        for (int more = wanted - awake.get(); more > 0; more--) {
+            awake.incrementAndGet();
+            loop.fork(this::help);
         }
-        AtomicInteger next = new AtomicInteger();
-        List<Runnable> shares = new ArrayList<>(threads);
-        for (Changes own : scratch.subList(0, threads)) {
-            own.setNumber(changes.number());
-            shares.add(() -> {
-                for (int i = next.getAndIncrement(); i < jobs.size(); i = next.getAndIncrement()) {
-                    jobs.get(i).apply(own);
-                }
-            });
+    }
+
+    private void help() {
+        for (FutureTask<?> work = queue.poll(); work != null; work = queue.poll()) {
+            work.run();
         }
-        loop.runTogether(shares);
-        scratch.forEach(changes::takeRows);
-        jobs.forEach(Job::finish);
+        awake.decrementAndGet();
+        loop.execute(() -> {
+            finishDone();
+            // A job may have come between its last look and its end.
+            wake(queue.isEmpty() ? 0 : 1);
+        });
+    }
+
+    /** A job that has been queued. */
+    public final class Task {
+        private final Job job;
+        private final boolean exclusive;
+        private final Changes rows = spare.isEmpty() ? new Changes() : spare.removeLast();
+        private final FutureTask<?> work;
+        private boolean finished;
+
+        private Task(Job job, boolean exclusive) {
+            this.job = job;
+            this.exclusive = exclusive;
+            this.work = new FutureTask<>(() -> job.apply(rows), null);
+            rows.setNumber(checkpoint.get().number());
+        }
+
+        /** Runs the job here if no helper has begun it, and otherwise waits for it. */
+        public void finish() {
+            if (finished) {
+                return;
+            }
+            work.run();
+            loop.join(work);
+            finished = true;
+            if (rows.bytes() <= MAX_REUSED_BYTES) {
+                spare.add(rows);
+            }
+            checkpoint.get().takeRows(rows);
+            job.finish();
+        }
     }
 }

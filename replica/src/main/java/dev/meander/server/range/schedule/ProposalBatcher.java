@@ -28,9 +28,6 @@ public final class ProposalBatcher {
 
     private static final int MAX_STRETCH = 4;
 
-    /** One each for the loop and the log, and two for searches. */
-    private static final int AMPLE_CORES = 4;
-
     private final Median completion = new Median();
     private final Loop loop;
     private final VersionClock clock;
@@ -42,17 +39,12 @@ public final class ProposalBatcher {
     private double overlaps;
 
     private long addedNanos;
-    private boolean hasSpareCores;
 
     public ProposalBatcher(Loop loop, VersionClock clock, long periodMicros, Executor round) {
         this.loop = loop;
         this.clock = clock;
         this.round = round;
         this.periodMicros = periodMicros;
-    }
-
-    public void setCores(double cores) {
-        hasSpareCores = cores >= AMPLE_CORES;
     }
 
     /** Runs a task that proposes, in the next round or at the start of the next period. */
@@ -72,18 +64,6 @@ public final class ProposalBatcher {
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
         } else {
             round.execute(this::runWaiting);
-        }
-    }
-
-    /**
-     * For writes that have been gathered once already. They wait again only if there is no room for smaller entries:
-     * the loop and the log would take cores from the searches, or entries take several periods as it is.
-     */
-    public void addGathered(Runnable task) {
-        if (hasSpareCores && completion.nanos() < PERIODS_PER_ENTRY * 1000 * periodMicros) {
-            round.execute(task);
-        } else {
-            add(task);
         }
     }
 

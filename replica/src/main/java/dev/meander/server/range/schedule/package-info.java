@@ -6,15 +6,23 @@
  * slices grow, so that this work keeps a quarter of the time. The results still leave together, after 2 ms at the
  * latest.
  *
- * <p><b>Applying.</b> When several ranges have committed entries in one round, up to three more threads apply them
- * beside the loop, and the loop waits for those threads ({@code ParallelApply}). Each thread works on one range at a
- * time.
+ * <p><b>Applying.</b> When a round has enough committed writes, each range's become a <em>job</em>, and up to three
+ * helper threads take the jobs ({@code ParallelApply}). The loop goes on with Raft meanwhile, also for those ranges. Four
+ * rules keep that safe:
+ *
+ * <ol>
+ *   <li>An entry counts as applied, for leases and for its leader, only once the loop has finished its job. Searches may
+ *       see its rows sooner, which is right for anything committed.
+ *   <li>The loop gets a state from {@code Replica.state()}, which first finishes the replica's job.
+ *   <li>A checkpoint, and whatever else adds to its changes, first finishes all jobs.
+ *   <li>If the loop could reach the state in another way, as through a read from the disk or the history's log, the job is
+ *       <em>exclusive</em>: the loop finishes it before it does anything else.
+ * </ol>
  *
  * <p><b>Batching.</b> But for a crowd's, there is only one place where a write waits for others to join it ({@code ProposalBatcher}).
  * While writes overlap, leaders propose only at multiples of 2 ms ({@code replication.pace-us}) on the version clock.
  * All servers share that clock, so a range logs one entry in each period. The period doubles, twice at most, while
- * entries take six periods or more. A lone writer never waits. Nor does the ground of a server of four cores or more,
- * while entries take under three periods. Messages leave when the loop has no more work, and a sync starts when the last
- * one has ended.
+ * entries take six periods or more. A lone writer never waits. Messages leave when the loop has no more work, and a sync
+ * starts when the last one has ended.
  */
 package dev.meander.server.range.schedule;

@@ -209,6 +209,7 @@ public final class SnapshotReceiver {
     }
 
     private static boolean needs(Replica replica, long index, boolean ifAbsent) {
+        replica.finishApplying();
         // A leader hands over first, since it must not lose track of the leases that it has granted in its term.
         return replica.isQuarantined()
                 ? index >= replica.applied() && !replica.raft().isLeader()

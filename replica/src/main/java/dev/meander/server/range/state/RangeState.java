@@ -167,6 +167,11 @@ public interface RangeState {
     @Nullable
     Object apply(Command command, Changes changes);
 
+    /** Whether it is resident, and only its replica leads to it. Another thread may then apply writes while the loop goes on. */
+    default boolean isSelfContained() {
+        return false;
+    }
+
     /** Whether the result of applying the command may be far larger than the command. */
     default boolean mayHaveLargeResult(Command command) {
         return false;

@@ -62,6 +62,7 @@ public final class Persistence implements ReplicaHost.Store {
     private final RemovalMarks marks;
     private final RollbackDetector rollback;
     private final Runnable flushSoon;
+    private final Runnable finishApplying;
 
     private final Disk disk;
     private final Heap heap;
@@ -102,6 +103,7 @@ public final class Persistence implements ReplicaHost.Store {
             ReplicaTable table,
             RollbackDetector rollback,
             Runnable flushSoon,
+            Runnable finishApplying,
             Disk disk,
             SavedState state) {
         NodeRecord saved = state.node();
@@ -110,6 +112,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.table = table;
         this.rollback = rollback;
         this.flushSoon = flushSoon;
+        this.finishApplying = finishApplying;
 
         this.disk = disk;
         this.work = new DiskWork(this::isCheckpointUrgent, disk::scrubRead);
@@ -190,7 +193,13 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     @Override
+    public Changes changesSoFar() {
+        return changes;
+    }
+
+    /** What the next checkpoint will write. Whatever is added now comes after the rows of all entries begun so far. */
     public Changes changes() {
+        finishApplying.run();
         return changes;
     }
 
@@ -300,7 +309,7 @@ public final class Persistence implements ReplicaHost.Store {
 
     /** Checkpoints now, with the stage's rows in the place of all others of its span. */
     public void commit(Disk.Stage stage, Runnable durable) {
-        stage.commitWith(changes);
+        stage.commitWith(changes());
         onDurable.add(durable);
         checkpoint();
     }
@@ -351,6 +360,7 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     private void checkpoint() {
+        finishApplying.run();
         flushLog();
         checkpointNanos = services.loop().nanos();
         List<Runnable> callbacks = new ArrayList<>();

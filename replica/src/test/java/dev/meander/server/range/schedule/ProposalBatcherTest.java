@@ -7,7 +7,6 @@ import dev.meander.server.base.VersionClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -58,24 +57,6 @@ class ProposalBatcherTest {
     }
 
     @Test
-    void onASmallServerGatheredWritesWaitAgain() {
-        batcher.setCores(2);
-        write(1000, 110, 3000, batcher::addGathered);
-
-        assertThat(moments.subList(100, 1000)).allMatch(micros -> micros % 2000 == 0);
-    }
-
-    @Test
-    void onALargeServerGatheredWritesWaitAgainOnlyWhileEntriesTakeLong() {
-        batcher.setCores(6);
-        write(1000, 110, 3000, batcher::addGathered);
-        assertThat(waits).containsOnly(0L);
-
-        write(1000, 110, 10_000, batcher::addGathered);
-        assertThat(moments.subList(1200, 2000)).allMatch(micros -> micros % 2000 == 0);
-    }
-
-    @Test
     void aPeriodOfZeroTurnsItOff() {
         batcher = new ProposalBatcher(host, clock, 0, host);
         write(1000, 110, 1000);
@@ -84,14 +65,10 @@ class ProposalBatcherTest {
     }
 
     private void write(int count, long apartMicros, long openMicros) {
-        write(count, apartMicros, openMicros, batcher::add);
-    }
-
-    private void write(int count, long apartMicros, long openMicros, Executor add) {
         for (int i = 0; i < count; i++) {
             host.schedule(i * apartMicros * 1000, () -> {
                 long added = clock.now();
-                add.execute(() -> {
+                batcher.add(() -> {
                     waits.add(clock.now() - added);
                     moments.add(clock.now());
                     batcher.proposed();
