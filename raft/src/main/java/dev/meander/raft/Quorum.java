@@ -1,5 +1,6 @@
 package dev.meander.raft;
 
+import com.google.common.primitives.Longs;
 import dev.meander.wire.Members;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -26,8 +27,7 @@ final class Quorum {
     }
 
     boolean isVoter(long replica) {
-        return members.getVotersList().contains(replica)
-                || members.getOldVotersList().contains(replica);
+        return Longs.contains(voters, replica) || Longs.contains(oldVoters, replica);
     }
 
     /** Voters of both configurations and learners, each once. */
@@ -39,7 +39,15 @@ final class Quorum {
     }
 
     boolean agrees(LongPredicate yes) {
-        return reached(replica -> yes.test(replica) ? 1 : 0) == 1;
+        return majorityAgrees(voters, yes) && (oldVoters.length == 0 || majorityAgrees(oldVoters, yes));
+    }
+
+    private static boolean majorityAgrees(long[] group, LongPredicate yes) {
+        int count = 0;
+        for (long replica : group) {
+            count += yes.test(replica) ? 1 : 0;
+        }
+        return count > group.length / 2;
     }
 
     boolean isUnanimous(LongPredicate yes) {

@@ -55,7 +55,11 @@ final class Notes {
     }
 
     long memoryBytes() {
-        return series.stream().mapToLong(NoteSeries::memoryBytes).sum();
+        long bytes = 0;
+        for (int i = 0; i < series.size(); i++) {
+            bytes += series.get(i).memoryBytes();
+        }
+        return bytes;
     }
 
     /** The newest note at this key, if its version is at least the given one. */

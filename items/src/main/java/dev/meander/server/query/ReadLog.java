@@ -1,6 +1,7 @@
 package dev.meander.server.query;
 
 import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
 import dev.meander.server.range.core.Replica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,29 +14,31 @@ final class ReadLog {
     private static final int SAMPLED_AREAS = 16;
 
     private static final class Tally {
-        final List<Area> areas = new ArrayList<>(2);
+        final List<Circle> circles = new ArrayList<>(2);
         double micros;
+        double circleMicros;
         double repeatedMicros;
     }
 
     private Map<Replica, Tally> tallies = new LinkedHashMap<>();
 
-    /** As {@link Replica#recordRead}. */
+    /** See {@link Replica#recordReads}. */
     synchronized void add(Replica replica, Area area, double micros, double repeatedMicros) {
         Tally tally = tallies.computeIfAbsent(replica, _ -> new Tally());
         tally.micros += micros;
-        tally.repeatedMicros += repeatedMicros;
-        if (tally.areas.size() < SAMPLED_AREAS) {
-            tally.areas.add(area);
+        if (area instanceof Circle circle) {
+            tally.circleMicros += micros;
+            tally.repeatedMicros += repeatedMicros;
+            if (tally.circles.size() < SAMPLED_AREAS) {
+                tally.circles.add(circle);
+            }
         }
     }
 
     /** On the server's loop. */
     void collect() {
-        take().forEach((replica, tally) -> {
-            int count = tally.areas.size();
-            tally.areas.forEach(area -> replica.recordRead(area, tally.micros / count, tally.repeatedMicros / count));
-        });
+        take().forEach((replica, tally) ->
+                replica.recordReads(tally.circles, tally.micros, tally.circleMicros, tally.repeatedMicros));
     }
 
     private synchronized Map<Replica, Tally> take() {

@@ -44,6 +44,10 @@ final class Applier {
     /** While there is one, the state may be ahead of {@link #applied}. */
     private ParallelApply.@Nullable Task task;
 
+    // What the state was last told by the loop. Most turns change neither, and the state is far from the cache.
+    private long toldApplied = -1;
+    private long toldComplete;
+
     /** The entry at which the last job stopped short. */
     private long leftForLoop;
 
@@ -71,6 +75,10 @@ final class Applier {
     /** Whether the range is being loaded, or its next entry has been waiting for a read since then. */
     boolean awaitsRows(long sinceNanos) {
         return memory.isAwaited(replica) || (unread > applied && unreadSinceNanos <= sinceNanos);
+    }
+
+    void stateReplaced() {
+        toldApplied = -1;
     }
 
     /** For a snapshot. */
@@ -142,7 +150,9 @@ final class Applier {
 
     /** A state that has a job is told by its next job, or in the turn that follows this one's end. */
     void progressed(long complete, long nowNanos) {
-        if (task == null) {
+        if (task == null && (applied != toldApplied || complete != toldComplete)) {
+            toldApplied = applied;
+            toldComplete = complete;
             replica.changingState().progressed(applied, complete, nowNanos);
         }
     }

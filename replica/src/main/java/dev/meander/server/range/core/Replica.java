@@ -2,7 +2,6 @@ package dev.meander.server.range.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
@@ -31,6 +30,7 @@ import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.ReaderReport;
 import dev.meander.wire.ReplicaRecord;
+import java.util.List;
 import java.util.Optional;
 
 /** This server's copy of one range: its Raft member, and the state that applying the log has made. */
@@ -222,14 +222,15 @@ public final class Replica implements Member {
         return state.resident() || state.prepareQuantiles(memory.readsFor(this));
     }
 
-    /** {@code repeatedMicros} is the part of the work that every server which the search needs has too. */
-    public void recordRead(Area area, double micros, double repeatedMicros) {
+    /**
+     * Searches have taken {@code micros}. Those in circles, of which these are a sample, have taken {@code circleMicros}, and
+     * {@code repeatedMicros} is the part of that which every server that a search needs has too.
+     */
+    public void recordReads(List<Circle> sample, double micros, double circleMicros, double repeatedMicros) {
         usedNanos = services.loop().nanos();
         host.stir(this);
         lease.readMicros.add(micros);
-        if (area instanceof Circle circle) {
-            leadership().ifPresent(leader -> leader.splitPolicy.recordSearch(circle, micros, repeatedMicros));
-        }
+        leadership().ifPresent(leader -> leader.splitPolicy.recordSearches(sample, circleMicros, repeatedMicros));
     }
 
     public RangeHint hint() {
@@ -494,6 +495,7 @@ public final class Replica implements Member {
         memory.cancel(this);
         storedIn = store.changesSoFar().number();
         services.layout().write(() -> state = next);
+        applier.stateReplaced();
     }
 
     /** Jumps to a snapshot. */

@@ -103,10 +103,10 @@ public final class SplitPolicy {
     }
 
     /** The leader's own searches stand for those of all replicas. */
-    void recordSearch(Circle circle, double micros, double repeatedMicros) {
+    void recordSearches(List<Circle> sample, double micros, double repeatedMicros) {
         ownReads.add(micros);
         repeatedReads.add(repeatedMicros);
-        searched[(int) (searchCount++ % SAMPLE)] = circle;
+        sample.forEach(circle -> searched[(int) (searchCount++ % SAMPLE)] = circle);
     }
 
     public double writesPerSecond() {

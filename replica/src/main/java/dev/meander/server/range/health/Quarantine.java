@@ -39,7 +39,7 @@ public final class Quarantine {
 
     /** The control range has no rows to lose. */
     public boolean affects(Span range) {
-        return lost.overlaps(range) && !range.equals(Span.CONTROL);
+        return !lost.isEmpty() && lost.overlaps(range) && !range.equals(Span.CONTROL);
     }
 
     /** The lost keys that belong to none of the ranges, so that no row of theirs is missed. */

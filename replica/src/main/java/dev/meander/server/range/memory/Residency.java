@@ -91,7 +91,7 @@ public final class Residency implements ReplicaHost.Memory {
 
         this.disk = disk;
         this.budget = new RowBudget(services, table, persistence, this::resumeReads);
-        this.sweeps = new HomeSweeps(services.loop(), table);
+        this.sweeps = new HomeSweeps(services.loop(), table, persistence);
         this.forLogs = new PartialReads(services, disk, persistence.work, budget, 0);
         this.forSearches = new PartialReads(services, disk, persistence.work, budget, MIN_STAY_NANOS);
     }
@@ -244,7 +244,7 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     public void tick(long nowNanos) {
-        sweeps.tick(persistence.changes());
+        sweeps.tick();
         logBytes = 0;
         long rowBytes = 0;
         long homeBytes = 0;
