@@ -26,8 +26,8 @@ final class Crowds {
     private static final double FIRST_LOAD = 0.12;
     /** A piece with less than this share of the heaviest one's work is only popular ground that the same server holds. */
     private static final double LEAST_PIECE = 0.1;
-    /** A taker must be less busy than the server that is short by this much. If all are saturated, spreading would only add to that. */
-    private static final double LEAST_GAP = 0.15;
+    /** A taker must have this much to spare. If all are saturated, spreading would only add to that. */
+    private static final double LEAST_ROOM = 0.15;
     /** A taker ends up with at most this share of the crowds that the giver had, so that noise cannot undo the step. */
     private static final double MOST_TAKEN = 0.8;
     /** For a move to show in a server's measurement. */
@@ -130,10 +130,10 @@ final class Crowds {
                 .sorted(Comparator.comparingInt(piece -> piece.index))
                 .toList();
         List<Piece> half = lighterHalf(crowd, site);
-        double busiestTaker = busy[site.index] - LEAST_GAP;
+        double busiestTaker = 1 - LEAST_ROOM;
         if (load(half, site) < (1 - MOST_TAKEN) * loads[site.index]) {
             split(heaviest);
-        } else if (handOver(half, site, busiestTaker)) {
+        } else if (handOver(half, site, Math.min(busiestTaker, busy[site.index]))) {
             // The other replicas go too, or they would soon be short themselves, and each cut the crowd differently.
             half.stream()
                     .flatMap(piece -> piece.goal.stream().filter(piece.now::contains))

@@ -612,6 +612,17 @@ class PlannerTest {
     }
 
     @Test
+    void allThreeReplicasOfAHalfMoveThoughOneZoneIsBusierThanTheCrowdsServers() {
+        ModelCluster cluster = grown("abc".repeat(8));
+        measure(cluster, holders(cluster).stream().filter(node -> node % 3 == 0).collect(toSet()), () -> 0.7);
+        fill(cluster, 30_000, 7000);
+        cluster.setReports(range -> with(range, Traffic.NONE, null));
+        IntStream.range(0, Policy.COPIES).forEach(_ -> cluster.round());
+
+        assertThat(hosts(cluster)).hasSize(6);
+    }
+
+    @Test
     void aCrowdWhoseSearchesNeedAllOfItIsNotSpread() {
         ModelCluster cluster = grown("abc".repeat(8));
         fill(cluster, 10_000, 7000);
