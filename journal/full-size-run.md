@@ -61,3 +61,7 @@ With the page caches dropped and the load running, 1.04 million calls failed ove
 ### A mistake in the scripts
 
 Two runs gave the load machines 10 or 12 s to start, and those that were late refused to run. The stadium then seemed to pass, at a sixth of its load. Check the operations a second before any other figure.
+
+## The second 24 machines
+
+The question: does the stadium settle now that a crowd whose steps wait counts as busy, and a server that shares its cores with its own work no longer steps aside? The causes were inferred from logs, and the models had misled before.
