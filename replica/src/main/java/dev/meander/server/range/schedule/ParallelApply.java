@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -37,12 +38,15 @@ public final class ParallelApply {
     /** Of the changed rows of a job whose buffer is kept for another. */
     private static final long MAX_REUSED_BYTES = 8 << 10;
 
+    /** Of the changed rows of all unfinished jobs. A patch of a few bytes changes a whole row. */
+    private static final long MAX_HELD_BYTES = 4 << 20;
+
     /** One range's next entries. */
     public interface Job {
         /** On any thread. Touches nothing but the range's own state. */
         void apply(Changes changes);
 
-        /** On the loop, afterwards. */
+        /** On the loop, afterwards. Also if {@link #apply} was left out for lack of room. */
         void finish();
     }
 
@@ -52,6 +56,7 @@ public final class ParallelApply {
     private final Supplier<Changes> checkpoint;
     private final Queue<FutureTask<?>> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger awake = new AtomicInteger();
+    private final AtomicLong heldBytes = new AtomicLong();
     private final List<Task> unfinished = new ArrayList<>();
     private final ArrayDeque<Changes> spare = new ArrayDeque<>();
     private long minBytes;
@@ -108,10 +113,16 @@ public final class ParallelApply {
             return false;
         }
         List<Task> due = new ArrayList<>();
-        unfinished.removeIf(task -> which.test(task) && due.add(task));
+        for (Task task : unfinished) {
+            if (!task.finished && which.test(task)) {
+                due.add(task);
+            }
+        }
         // The helpers begin with the oldest.
         due.reversed().forEach(task -> task.work.run());
         due.forEach(Task::finish);
+        // One that has failed stays, so that no checkpoint can follow.
+        unfinished.removeIf(task -> task.finished);
         return !due.isEmpty();
     }
 
@@ -145,8 +156,15 @@ public final class ParallelApply {
         private Task(Job job, boolean exclusive) {
             this.job = job;
             this.exclusive = exclusive;
-            this.work = new FutureTask<>(() -> job.apply(rows), null);
+            this.work = new FutureTask<>(this::apply, null);
             rows.setNumber(checkpoint.get().number());
+        }
+
+        private void apply() {
+            if (heldBytes.get() < MAX_HELD_BYTES) {
+                job.apply(rows);
+                heldBytes.addAndGet(rows.bytes());
+            }
         }
 
         /** Runs the job here if no helper has begun it, and otherwise waits for it. */
@@ -157,6 +175,7 @@ public final class ParallelApply {
             work.run();
             loop.join(work);
             finished = true;
+            heldBytes.addAndGet(-rows.bytes());
             if (rows.bytes() <= MAX_REUSED_BYTES) {
                 spare.add(rows);
             }
