@@ -124,31 +124,6 @@ final class Block extends Columns {
         markRepeat(at + 1);
     }
 
-    /** See {@link GroundIndex#tryMove}. */
-    byte @Nullable [] tryMove(Probe origin, Probe target, byte[] row) {
-        int from = find(origin);
-        int before = ~find(target);
-        if (from < 0
-                || before < 0
-                || version(from) >= Rows.version(row, 0)
-                || !hasSizeOf(from, row)
-                || attributeBytes(from) != row.length - Rows.attributesAt(row)) {
-            return null;
-        }
-        int to = before > from ? before - 1 : before;
-        byte[] old = copy(from);
-        attributes = AttributeColumn.remove(attributes, size, from);
-        Sketches.close(sketch, from);
-        sketch = attributes == null ? null : sketch;
-        attributes = AttributeColumn.insert(attributes, size - 1, to, row, Rows.attributesAt(row), row.length);
-        rotate(from, to, target.cell(), row);
-        addToSketch(to);
-        for (int at = Math.min(from, to); at <= Math.max(from, to) + 1; at++) {
-            markRepeat(at);
-        }
-        return old;
-    }
-
     byte[] remove(int at) {
         byte[] row = copy(at);
         attributes = AttributeColumn.remove(attributes, size, at);

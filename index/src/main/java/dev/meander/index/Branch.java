@@ -126,33 +126,14 @@ final class Branch extends Node {
             drop(slot);
             return row;
         }
-        shrank(slot, probe, row);
+        renewFirstKey(slot, probe);
+        if (Boxes.mayShrink(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0))) {
+            child.measure(boxes, slot);
+        }
         if (child.isSparse() && !mergeWithNext(slot)) {
             mergeWithNext(slot - 1);
         }
         return row;
-    }
-
-    /** See {@link GroundIndex#tryMove}. */
-    byte @Nullable [] tryMove(Probe origin, Probe target, byte[] row) {
-        int slot = route(target);
-        if (slotOf(origin) != slot) {
-            return null;
-        }
-        Node child = children[slot];
-        tally(child, -1);
-        byte[] old = switch (child) {
-            case Branch branch -> branch.tryMove(origin, target, row);
-            case Block block -> block.tryMove(origin, target, row);
-        };
-        if (old == null) {
-            tally(child, 1);
-            return null;
-        }
-        child.lost();
-        grew(slot, target, row);
-        shrank(slot, origin, old);
-        return old;
     }
 
     void add(int slot, Node child) {
@@ -275,13 +256,9 @@ final class Branch extends Node {
         return children[slot].compareId(0, probe);
     }
 
-    private int slotOf(Probe probe) {
-        int at = find(probe);
-        return at >= 0 ? at : Math.max(0, ~at - 1);
-    }
-
     private int route(Probe probe) {
-        int slot = slotOf(probe);
+        int at = find(probe);
+        int slot = at >= 0 ? at : Math.max(0, ~at - 1);
         Prefetch.keep((int) Boxes.south(boxes, slot) + children[slot].prefetch());
         return slot;
     }
@@ -377,14 +354,6 @@ final class Branch extends Node {
         tally(children[slot], 1);
         renewFirstKey(slot, probe);
         Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));
-    }
-
-    /** Renews the first key and the box of a child that has lost this row. */
-    private void shrank(int slot, Probe probe, byte[] row) {
-        renewFirstKey(slot, probe);
-        if (Boxes.mayShrink(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0))) {
-            children[slot].measure(boxes, slot);
-        }
     }
 
     /** For a child that gained or lost this row. */

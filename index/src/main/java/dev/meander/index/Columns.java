@@ -249,7 +249,7 @@ abstract sealed class Columns extends Node permits Block {
 
     /** Replaces a row if the new one has the same size and position. */
     boolean overwrite(int at, byte[] row) {
-        boolean fits = hasSizeOf(at, row)
+        boolean fits = offset(at + 1) - offset(at) == lengthsOf(row)
                 && lat(at) == Rows.lat(row, 0)
                 && lon(at) == Rows.lon(row, 0);
         if (fits) {
@@ -270,31 +270,6 @@ abstract sealed class Columns extends Node permits Block {
     void setRows(Unpacked rows, byte[] values, int valueBytes) {
         pack(rows, rows.packer(), rows.allHaveUuids(), valueBytes);
         System.arraycopy(values, 0, data, 0, valueBytes);
-    }
-
-    /** Replaces a row with one of the same size, which ends up at {@code to}. Only the rows between the two shift. */
-    void rotate(int from, int to, long cell, byte[] row) {
-        suit(row);
-        int lengths = lengthsOf(row);
-        int by = to < from ? 1 : -1;
-        int first = to < from ? to : from + 1;
-        int after = to < from ? from : to + 1;
-        shift(valueBytes(offset(first)), valueBytes(offset(after)), by * valueBytes(lengths));
-        shift(tailAt(first), tailAt(after), by * tailBytes(lengths));
-        shift(headerAt(first), headerAt(after), by * headerBytes);
-        shift(cellsAt + Long.BYTES * first, cellsAt + Long.BYTES * after, by * Long.BYTES);
-        for (int at = from; at < to; at++) {
-            INT.set(data, offsetAt(at), offset(at + 2) - lengths);
-        }
-        for (int at = from; at >= to; at--) {
-            INT.set(data, offsetAt(at), offset(at) + lengths);
-        }
-        LONG.set(data, cellsAt + Long.BYTES * to, cell);
-        fill(to, row);
-    }
-
-    boolean hasSizeOf(int at, byte[] row) {
-        return offset(at + 1) - offset(at) == lengthsOf(row);
     }
 
     /** The reverse of {@link #open}. */

@@ -75,24 +75,6 @@ public final class GroundIndex {
         include(layer.root.cell(0), itsLastCell);
     }
 
-    /**
-     * Removes the item's row from one cell and puts a newer one in another, if that is quick: both cells fall in one block,
-     * the rows are of one size, and the item is not in the second cell. Returns the old row, or null with nothing changed.
-     */
-    public byte @Nullable [] tryMove(long from, long to, ItemName name, byte[] row) {
-        Layer layer = layers.get(name.layer());
-        if (layer == null) {
-            return null;
-        }
-        tally(layer, -1);
-        byte[] old = layer.root.tryMove(Probe.of(from, name), Probe.of(to, name), row);
-        tally(layer, 1);
-        if (old != null) {
-            include(to, to);
-        }
-        return old;
-    }
-
     /** Returns the row. */
     public byte @Nullable [] remove(long cell, ItemName name) {
         Layer layer = layers.get(name.layer());

@@ -51,18 +51,6 @@ class GroundIndexTest {
     }
 
     @Test
-    void aMoveWithinABlockLeavesWhatARemovalAndAPutWould() {
-        int moved = 0;
-        for (int seed = 0; seed < 81; seed++) {
-            World world = new World(seed);
-            world.churn(4000, 0.05);
-            moved += world.moveNearby(2000);
-            assertSound(world);
-        }
-        assertThat(moved).isGreaterThan(20_000);
-    }
-
-    @Test
     void aMergeMayRepeatOnlyIfOneNameIsOnBothSides() {
         for (String id : List.of("id7", "another")) {
             Ranges ranges = new Ranges();

@@ -1,7 +1,5 @@
 package dev.meander.index;
 
-import dev.meander.protocol.ItemName;
-
 import com.sun.management.ThreadMXBean;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
@@ -151,32 +149,23 @@ final class IndexBenchmark {
     private void moves() {
         record Move(GroundIndex from, Item before, GroundIndex to, Item after, Object row) {}
         double[] micros = new double[40];
-        int hit = 0;
         for (int pass = 0; pass < micros.length; pass++) {
             List<Move> moves = new ArrayList<>();
             for (int i = 0; i < ITEMS / 20; i++) {
                 int which = random.nextInt(ITEMS);
                 Item old = items[which];
                 Item before = Item.of(old.name().layer(), old.name().id(), old.lat(), old.lon(), 1, valueBytes);
-                Item there = away(before, random.nextDouble(100));
-                Item after = Item.of(old.name().layer(), old.name().id(), there.lat(), there.lon(), pass + 2, valueBytes);
+                Item after = away(before, random.nextDouble(100));
                 items[which] = after;
                 moves.add(new Move(ranges.at(before.key()), before, ranges.at(after.key()), after, after.row()));
             }
             long began = THREADS.getCurrentThreadCpuTime();
             for (Move move : moves) {
-                ItemName name = move.after.name();
-                byte[] row = (byte[]) move.row;
-                boolean moved = pass % 2 == 0 && move.from.equals(move.to) && move.to.tryMove(move.before.cell(), move.after.cell(), name, row) != null;
-                hit += moved ? 1 : 0;
-                if (!moved && move.to.version(move.after.cell(), name) == 0) {
-                    move.to.put(move.after.cell(), name, row);
-                    move.from.remove(move.before.cell(), name);
-                }
+                move.from.remove(move.before.cell(), move.before.name());
+                move.to.put(move.after.cell(), move.after.name(), (byte[]) move.row);
             }
             micros[pass] = (THREADS.getCurrentThreadCpuTime() - began) / 1e3 / moves.size();
         }
-        System.out.println(hit / 2e6 + Arrays.toString(Arrays.stream(micros).map(x -> Math.round(x * 100)).toArray()));
         Arrays.sort(micros);
         System.out.printf("%-36s %9.2f us (best %.2f)%n", "move", micros[micros.length / 2], micros[0]);
     }

@@ -66,19 +66,6 @@ class SearcherTest {
         }
     }
 
-    @Test
-    void searchesEqualBruteForceAfterMovesWithinBlocks() {
-        for (int seed = 0; seed < SEEDS; seed++) {
-            World world = new World(seed);
-            world.churn(2000, 0.1);
-            world.moveNearby(1000);
-            for (int query = 0; query < 6; query++) {
-                checkPages(world, circle(world));
-                checkNearest(world, circle(world));
-            }
-        }
-    }
-
     /** As when the loop takes in a lease while a query thread searches. */
     @Test
     void groundThatAppearsDuringANearestSearchIsReadWholeOrNotAnswered() {

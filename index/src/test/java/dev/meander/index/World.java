@@ -1,9 +1,5 @@
 package dev.meander.index;
 
-import com.google.common.collect.Iterables;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
-
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -121,33 +117,6 @@ final class World {
                 range.setMayRepeat(true);
             }
         }
-    }
-
-    /** Tries to move items to or beside their neighbours on the curve, and returns how many have moved. */
-    int moveNearby(int steps) {
-        int moved = 0;
-        for (int i = 0; i < steps; i++) {
-            Item old = items.get(someItem().key());
-            if (old == null) {
-                continue;
-            }
-            Item near = Iterables.getLast(Iterables.limit(
-                    (random.nextBoolean() ? items : items.descendingMap()).tailMap(old.key(), true).values(), 1 + random.nextInt(40)));
-            double lat = random.nextBoolean() ? near.lat() : near.lat() * (1 - 1e-8);
-            boolean stale = random.nextInt(20) == 0;
-            Item item = Item.of(old.name().layer(), old.name().id(), lat, near.lon(), stale ? old.version() : ++version, old.valueBytes())
-                    .with(fields(new Position(lat, near.lon())));
-            byte[] left = ranges.at(item.key()).tryMove(old.cell(), item.cell(), item.name(), item.row());
-            if (left != null) {
-                assertFalse(stale);
-                assertArrayEquals(old.row(), left);
-                assertNull(items.put(item.key(), item));
-                items.remove(old.key());
-                written.add(item);
-                moved++;
-            }
-        }
-        return moved;
     }
 
     /** Leaves one copy of each name, as when no move is under way. */

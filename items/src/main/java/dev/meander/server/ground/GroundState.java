@@ -455,9 +455,6 @@ public final class GroundState implements RangeState {
 
     private Result step(ItemName name, Change step, Changes changes) {
         newItems.saw(step);
-        if (tryShortMove(name, step, changes)) {
-            return Result.DONE;
-        }
         if (step.getArrive()) {
             Result arrival =
                     span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
@@ -509,25 +506,6 @@ public final class GroundState implements RangeState {
         return Result.FORWARD;
     }
 
-    /** Does what {@link #arrive} and {@link #depart} would, if both succeed and the index can do them as one. */
-    private boolean tryShortMove(ItemName name, Change step, Changes changes) {
-        if (!step.getArrive()
-                || !step.hasOrigin()
-                || !pages.isWhole()
-                || floor >= step.getVersion()
-                || !span.contains(name.groundKey(step.getCell()))
-                || notes.newest(step.getCell(), name, step.getVersion()) != null) {
-            return false;
-        }
-        byte[] row = GroundRows.of(name, step);
-        byte[] old = index().tryMove(step.getOrigin(), step.getCell(), name, row);
-        if (old != null) {
-            recordArrival(name, step, row, changes);
-            recordDeparture(name, step, old, changes);
-        }
-        return old != null;
-    }
-
     private Result arrive(ItemName name, Change step, Changes changes) {
         long cell = step.getCell();
         long held = pages.indexAt(cell, name).version(cell, name);
@@ -541,18 +519,14 @@ public final class GroundState implements RangeState {
             return Result.BELOW_FLOOR;
         }
         byte[] row = GroundRows.of(name, step);
-        recordArrival(name, step, row, changes);
+        history.arrived(name, step, row);
         if (held != 0 && history.records(name)) {
             history.removed(
                     name, step, cell, requireNonNull(pages.indexAt(cell, name).get(cell, name)));
         }
         pages.put(cell, name, row, changes.number());
+        changes.putRow(name.groundKey(cell), name.bytes(), row);
         return Result.ARRIVED;
-    }
-
-    private void recordArrival(ItemName name, Change step, byte[] row, Changes changes) {
-        history.arrived(name, step, row);
-        changes.putRow(name.groundKey(step.getCell()), name.bytes(), row);
     }
 
     /** An empty key needs no note: this step has been taken before. */
@@ -567,11 +541,6 @@ public final class GroundState implements RangeState {
             pages.put(cell, name, row, changes.number());
             return;
         }
-        recordDeparture(name, step, row, changes);
-    }
-
-    private void recordDeparture(ItemName name, Change step, byte[] row, Changes changes) {
-        long cell = step.getOrigin();
         boolean keep = keeping && !step.getArrive() && !step.getDeleted();
         if (keeping) {
             KeptRows.deleteLast(cell, name, row, notes, changes);
