@@ -42,29 +42,6 @@ final class Sockets {
     private static final int REQUEST_READS_PER_PASS = 2;
     private static final int REPLY_READS_PER_PASS = 16;
 
-    private static final PooledByteBufAllocator HOT = new PooledByteBufAllocator(true) {
-        final io.netty.util.concurrent.FastThreadLocal<io.netty.buffer.ByteBuf[]> own = new io.netty.util.concurrent.FastThreadLocal<>() {
-            @Override
-            protected io.netty.buffer.ByteBuf[] initialValue() {
-                var all = new io.netty.buffer.ByteBuf[8];
-                java.util.Arrays.setAll(all, i -> io.netty.buffer.Unpooled.directBuffer(64 << 10));
-                return all;
-            }
-        };
-
-        @Override
-        protected io.netty.buffer.ByteBuf newDirectBuffer(int initial, int most) {
-            if (dev.meander.protocol.X.c == 1 && initial <= 64 << 10) {
-                for (var buffer : own.get()) {
-                    if (buffer.refCnt() == 1) {
-                        return buffer.clear().retain();
-                    }
-                }
-            }
-            return super.newDirectBuffer(initial, most);
-        }
-    };
-
     private Sockets() {}
 
     /** Looks nothing up. */
@@ -143,7 +120,7 @@ final class Sockets {
         options.set(ChannelOption.TCP_NODELAY, true);
         options.set(ChannelOption.SO_KEEPALIVE, true);
         // On one thread, a fifth cheaper than Netty's adaptive default for pipelined replies of 16 KB.
-        options.set(ChannelOption.ALLOCATOR, HOT);
+        options.set(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
         options.set(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(2048, 2048, 256 << 10).maxMessagesPerRead(readsPerPass));

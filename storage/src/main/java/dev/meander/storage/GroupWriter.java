@@ -21,8 +21,8 @@ final class GroupWriter {
     }
 
     private final Output output;
-    private final ByteBuffer buffer = ByteBuffer.allocateDirect((BUFFER_SECTORS + 8) * Sector.BYTES)
-            .alignedSlice(Sector.PAGE_BYTES)
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect((BUFFER_SECTORS + 1) * Sector.BYTES)
+            .alignedSlice(Sector.BYTES)
             .limit(BUFFER_SECTORS * Sector.BYTES);
     private long groupStart;
     private long groupEnd;

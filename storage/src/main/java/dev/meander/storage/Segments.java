@@ -47,7 +47,6 @@ final class Segments implements AutoCloseable {
     private volatile long needed;
 
     private @Nullable FileChannel open;
-    private FileChannel direct;
     private long openNumber = -1;
     private ByteBuffer cached = ByteBuffer.allocate(0);
     private long cachedNumber = -1;
@@ -154,7 +153,7 @@ final class Segments implements AutoCloseable {
             FileChannel file = select(at / segmentBytes());
             long offset = at % segmentBytes();
             bytes.limit((int) Math.min(end, bytes.position() + segmentBytes() - offset));
-            at += (dev.meander.protocol.X.direct == 1 && bytes.isDirect() && offset % 4096 == 0 ? direct : file).write(bytes, offset);
+            at += file.write(bytes, offset);
         }
     }
 
@@ -200,7 +199,6 @@ final class Segments implements AutoCloseable {
     public void close() throws IOException {
         if (open != null) {
             open.close();
- direct.close();
         }
     }
 
@@ -237,7 +235,6 @@ final class Segments implements AutoCloseable {
             close();
             open = FileChannel.open(file(number), WRITE);
             openNumber = number;
- direct = FileChannel.open(file(number), WRITE, com.sun.nio.file.ExtendedOpenOption.DIRECT);
         }
         return open;
     }

@@ -151,12 +151,7 @@ public final class ClientLoop {
         return paging
                 + Math.max(
                         readIntake.waitedNanos() / BEHIND_NANOS,
-                        (readIntake.size() + session.reads.running()) / (double) dev.meander.protocol.X.or(dev.meander.protocol.X.many, 2));
-    }
-
-    /** Whether it is late in starting reads, or is taken up with a large answer. */
-    boolean isBehind() {
-        return readIntake.waitedNanos() >= BEHIND_NANOS || hasBacklog() || cluster().peers.isPaging(loop.nanos());
+                        (readIntake.size() + session.reads.running()) / MANY_READS);
     }
 
     boolean hasBacklog() {
@@ -168,7 +163,7 @@ public final class ClientLoop {
     boolean isGathering() {
         long waiting = readIntake.size();
         return waiting > 0
-                && waiting < Math.min(MAX_BATCH, dev.meander.protocol.X.or(dev.meander.protocol.X.many, 2) + session.reads.running())
+                && waiting < Math.min(MAX_BATCH, MANY_READS + session.reads.running())
                 && readIntake.waitedNanos() < BEHIND_NANOS;
     }
 

@@ -57,9 +57,9 @@ public final class ProposalBatcher {
         if (waiting.size() > 1) {
             return;
         }
-        if (dev.meander.protocol.X.pace > 0 || dev.meander.protocol.X.pace == 0 && overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
+        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
             long stretch = completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
-            long period = dev.meander.protocol.X.pace > 0 ? dev.meander.protocol.X.pace : periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
+            long period = periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
             long waitMicros = period - Math.floorMod(clock.now(), period);
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));
         } else {
