@@ -236,7 +236,10 @@ final class Surge {
 
     private void prepare() {
         boolean oneCore = twists.contains("one-core");
-        cluster.equip(machine -> machine.computer.hasQueryThread = !oneCore);
+        cluster.equip(machine -> {
+            machine.computer.hasQueryThread = !oneCore;
+            machine.computer.small = twists.contains("half-core");
+        });
         cluster.startServers(servers);
         for (int i = 0; i < (twists.contains("sparse") ? MANY_CLIENTS : Math.ceilDiv(servers, 2)); i++) {
             cluster.addClient(options -> options);

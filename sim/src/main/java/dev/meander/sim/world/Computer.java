@@ -17,6 +17,10 @@ public final class Computer {
     public final Processor queryProcessor;
 
     public boolean hasQueryThread;
+
+    /** It says that it has two cores, and its meter shows some of the other work on them. */
+    public boolean small;
+
     final World world;
     private final String name;
     private double clockRate;

@@ -115,7 +115,7 @@ public final class SimLoop implements Loop {
             double share = (double) (processor.spentNanos() - last[1]) / Math.max(1, world.now() - last[0]);
             last[0] = world.now();
             last[1] = processor.spentNanos();
-            return Math.min(1, share);
+            return Math.min(1, computer.small ? 1.5 * share : share);
         };
     }
 
@@ -126,7 +126,7 @@ public final class SimLoop implements Loop {
 
     @Override
     public int machineCores() {
-        return computer.hasQueryThread ? 3 : 1;
+        return computer.small ? 2 : computer.hasQueryThread ? 3 : 1;
     }
 
     /** Enough for work to be shared out, though the shares then run in turn. */

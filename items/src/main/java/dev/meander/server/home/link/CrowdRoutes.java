@@ -26,6 +26,8 @@ final class CrowdRoutes {
     /** Outlasts a split or a handover, after which a leader takes a moment to measure its rate. */
     private static final long LASTS_NANOS = 1_500_000_000L;
 
+    /** The usual limit of a queue, and the rests on a step's way. It is doubled while a crowd is being given more servers. */
+    private static final long PATIENCE_NANOS = 750_000_000;
     /** After a move, to work off the steps that have waited for it. */
     private static final long SPREADING_NANOS = 4_000_000_000L;
 
@@ -69,9 +71,10 @@ final class CrowdRoutes {
         return rest == null ? 0 : rest.nanos;
     }
 
-    /** Whether the key is in a crowd, and some crowd is being given more servers or just has been. */
-    boolean isSpreading(Key key, long nowNanos) {
-        return nowNanos - movingNanos < SPREADING_NANOS && restNanos(key) > 0;
+    /** For how long steps for this key may wait before any write is refused, if it is in a crowd. Otherwise 0. */
+    long patienceNanos(Key key, long nowNanos) {
+        boolean spreading = nowNanos - movingNanos < SPREADING_NANOS;
+        return restNanos(key) == 0 ? 0 : spreading ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
     }
 
     long restBeforeCombinerNanos(long restNanos) {

@@ -28,9 +28,6 @@ final class GroundTarget implements GroundLink.Waiter {
     /** A call that has taken this long by way of a {@link Combiner} is repeated without it, to see who is silent. */
     private static final long COMBINED_PATIENCE_NANOS = 1_000_000_000L;
 
-    /** While a crowd is on its way to more servers, its steps may wait this long before any write is refused. */
-    private static final long SPREADING_WAIT_NANOS = 1_500_000_000L;
-
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
     private static final class Call {
@@ -215,8 +212,7 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         long now = services.loop().nanos();
         long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
-        admission.setCatchingUp(
-                caller.isCatchingUp() || (waitedNanos < SPREADING_WAIT_NANOS && caller.crowds.isSpreading(key, now)));
+        admission.setCatchingUp(caller.isCatchingUp() || waitedNanos < caller.crowds.patienceNanos(key, now));
         admission.observe(length, waitedNanos, caller.explainedNanos());
     }
 
