@@ -93,7 +93,7 @@ This crowd is near the limit of three servers, so its one halving can come late.
 | The same with an eighth of the calm load and data, and dearer packets | eca04479 | 11 writes | 5 |
 
 **Among 102 servers the design fails in the model**, and worse than the 58,685 with which it stayed on three. Rests are at their cap, so a step takes nearly the 250 ms at which it is late. The crowd's tunnels are about 90% full, and overflow again and again while it splits and moves. Homes
-then send less, the loops fall to 40%, and writes are refused. What overflows them is not established. Suspects: copies, which give way to nothing; new pieces, which have no rest until their first reply; and calls by old maps, about 1,000 a second after a split. The old design was not run at this size.
+then send less, the loops fall to 40%, and writes are refused. What overflows them is not established. Suspects: copies, which give way to nothing; new pieces, which have no rest until their first reply; and calls by old maps, about 1,000 a second after a split. The old design was not run at this size. [crowds-at-scale.md](crowds-at-scale.md) has the causes, and what real machines showed.
 
 A crowd of *searches* that each need all of it remains beyond any placement: 12,000 a second are mostly refused, and 529 calm searches on the same ground failed with them. The planner learns that only by spreading it, and stopped at nine servers.
 The old design was not run on this.
