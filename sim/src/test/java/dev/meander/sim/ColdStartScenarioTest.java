@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.wire.Failure;
@@ -146,6 +150,39 @@ class ColdStartScenarioTest {
         }
         stage.cluster.machines.forEach(Machine::start);
         return stage;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4600, true", "7000, false"})
+    void aWriteWaitsForLoadingServersForHalfOfItsTime(long millis, boolean saved) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.client.onFailure(_ -> {});
+        long loaded = stage.world.now() + millis * MILLIS;
+        stage.cluster.network.setCensor(message -> {
+            if (stage.world.now() >= loaded || message.hasPeer()) {
+                return message;
+            }
+            Message.Builder changed = message.toBuilder();
+            if (message.hasWrite()) {
+                changed.getWriteBuilder().clearWrites();
+            } else if (message.hasWriteReply()) {
+                changed.setFailure(Wire.failure(Failure.Code.MISROUTED, "no leader yet"));
+            }
+            return changed.setWarmth(Warmth.LOADING).build();
+        });
+
+        Outcome outcome = stage.client.writeNow(Edit.put(Stage.bike(1), PLACE));
+
+        if (saved) {
+            assertThat(outcome.error()).isNull();
+        } else {
+            assertThat(outcome.error())
+                    .hasMessageContaining("is still loading")
+                    .isInstanceOfSatisfying(
+                            MeanderException.class,
+                            error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        }
     }
 
     private static void searchFor(Stage stage, int seconds) {

@@ -54,10 +54,12 @@ final class Lanes {
     private final Cluster cluster;
     private final WriteSender sender;
     private final Owner owner;
+    private final long timeoutNanos;
     private final Map<Long, Lane> lanes = new LinkedHashMap<>();
     private final Set<Lane> waiting = new LinkedHashSet<>();
 
-    Lanes(Cluster cluster, WriteSender sender, Owner owner) {
+    Lanes(Cluster cluster, WriteSender sender, Owner owner, long timeoutNanos) {
+        this.timeoutNanos = timeoutNanos;
         this.cluster = cluster;
         this.sender = sender;
         this.owner = owner;
@@ -164,6 +166,9 @@ final class Lanes {
                     owner.reconsider(pending);
                 } else if (peer.equals(pending.heldBy)) {
                     owner.delay(pending);
+                } else if (!pending.inDoubt && pending.deadlineNanos - now < timeoutNanos / 2 && peer.isLoading()) {
+                    // It would most likely end in doubt, and hold up those that have the time.
+                    owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
                 } else if (!sender.offer(peer, pending)) {
                     break;
                 } else if (lane.leaderless) {

@@ -55,7 +55,7 @@ public final class Writer implements Lanes.Owner {
         this.cluster = cluster;
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
-        this.lanes = new Lanes(cluster, sender, this);
+        this.lanes = new Lanes(cluster, sender, this, options.timeout().toNanos());
         this.resends = new Resends(cluster.loop);
         this.conflicts = new ConflictCheck(cluster, options, new Scope.Group(usage));
     }
