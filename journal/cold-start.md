@@ -61,9 +61,6 @@ No checked answer was wrong. The last three runs of the first and fifth rows, an
 
 A first version also ended that wait if not all ranges fit. On the full server the wait ended at once, most likely because the estimate is too high until a range of each kind has been loaded.
 
-## What is left
+## What followed
 
-- **Six servers were not measured again.** There, elections and catching up share the cores, and a write waits for the replicas that are being loaded. The target is not shown to hold.
-- A get's reply has no `loading`.
-- Rows come in key order, and yet each goes down the tree and shifts its block's columns. Packing 64 at a time should save much of the 11.6 s.
-- The JDK's AOT cache, for the compiler's 9 to 13 s. Clients that bring a cold server up gradually.
+One server hid most of the problem. With three, on two cores each, this design still failed calls for 25 s: see [restarts](restarts.md).

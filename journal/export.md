@@ -84,3 +84,6 @@ The change feed could tell whether a row left before or after its page was read,
 | And up to 8 MB are read once, and held for the header | 2.2-2.6 |
 
 What is left is the homes' reading of their own rows, which is at most one home for each exported item. An index by layer would end it, at a price in memory for every item.
+
+Those homes still built and hashed the name of every row before they looked at its layer. They now compare the layer in place. With 840 items among 15 million, on one server that shared two busy cores with
+the command, five exports took 5.1 to 6.4 s before and 1.0 to 2.0 s after, with the same rows. About 0.4 s of that gain is the command's [quicker start](launching.md#short-commands-again).

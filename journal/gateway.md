@@ -111,6 +111,15 @@ The Java client's calls, in µs as client + servers, 128 in flight (4 of the lar
 
 On the command line, a million items take 2 s as JSON, 2.5 s as text and 2.6 s as an export. The worst gap there was [start-up](launching.md).
 
+## Two targets that were left
+
+**HTTP at 80 µs for 100 results.** With a server of 15 million items, a gateway and 32 connections all on two busy cores, an answer of 28 KB took 81 to 90 µs in the gateway and 44 to 50 in the server.
+Without values it took 66 and 33. The gateway's profile is flat: system calls 24%, strings 14%, doubles 8%, reading the request 8%, and ordering the rows 7%. Free text would still leave 107 µs.
+Copying strings two words at a time took 6.0 to 6.4 µs an answer against 5.8 to 6.8, in a test by itself, and is in no commit.
+
+**A pipeline that alternates `GEOADD` and `GEOPOS`.** Once warm, 500 of each took 2.34 s. The writes alone, one after another, took 2.29, and all writes followed by all reads 0.19. So the only gain
+would be to overlap writes that have a read between them. Only consecutive writes may be seen out of order, so a program may rely on such a read as a barrier. The promise stays.
+
 ## Slow callers
 
 Every connection charges what it holds to one allowance, and its first 16 KiB are never refused. With a 256 MB heap, 300 callers

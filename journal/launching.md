@@ -25,6 +25,25 @@ the CPU and little of the time; a class archive brought it to 0.48 s. The JVM ca
 writes it under another name and renames it, so that commands which run together never map half a file. Only reads make it, since
 a failure to write it must not change the exit code of a write that was saved.
 
+## Short commands, again
+
+The aim was 0.3 s for `meander get`. Medians of nine runs in turns, on two cores of a busy machine, in two series:
+
+| | ms |
+|---|---|
+| With the class archive | 788; 817 |
+| And only the named command is described to the parser | 603; 700 |
+| The JDK's ahead-of-time cache in the archive's place | 486, without the script; 664 |
+| The parser on the boot class path, with the archive; with the cache | 530; 458. Not kept. |
+| Without the parser's converters, without huge pages, or without replaying profiles | 509, 473, 433. Within the noise. |
+
+The cache makes the first command take 6.8 s in place of 3.4. Over half of what is left passes before the command runs, mostly in picocli. Its 171 classes are in Java 5's format, which no cache takes.
+
+## Whose memory limit counts
+
+The script read the limit of its own control group and of the root. It missed a parent's, such as a systemd slice's, and any nested group's under version 1. The JVM heeds those, so a small server there got
+ZGC and 75% of its memory. The script now takes the least of all.
+
 ## A rolling restart that did not wait
 
 Running the documented restart by hand, `status --wait` returned "Healthy" while the restarted server's metrics port still refused connections.

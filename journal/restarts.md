@@ -1,0 +1,88 @@
+# Queries through restarts
+
+## The problem
+
+Two targets: calls fail for at most 10 s after all servers start, and the restart of one keeps query p99 within twice calm. [One server alone](cold-start.md) had met the first.
+Three did not: calls failed for 25 s.
+
+Unless it says otherwise, a figure is of three servers with 10 million copies, `-Xmx4200m` and two cores each, at 2,850 operations a second from one client on two more.
+**The machine was shared and busy.** The same build differed by half from one run to the next, and one series, in which the cores ran at half speed, showed nothing but that calls then fail for over 23 s.
+A failure is counted in the second in which its call began. No run whose check we read had a wrong answer. `bench/measure restarts` is the same scene with 15 million copies.
+
+## Loading
+
+One server on two cores with no calls, from its start until its last range is in. One run each, in turns.
+
+| Change | Copies | Seconds before, after | Processor seconds |
+|---|---|---|---|
+| Each block is packed once (`BulkLoader`), not put together row by row | 10 million | 17.7, 14.7 | 34.3, 27.0 |
+| Ground rows are read in place, few hashes are sorted, and only one command is described | 15 million | 19.9, 17.7 | 37.7, 32.9 |
+| Homes are not swept for tombstones meanwhile; two loaders in this run, which came minutes later | 15 million | 17.7, 15.7 | 32.9, 28.4 |
+
+Of 35.6 s before the last row, the collector took 7.8, the compilers 5.6, merging runs 5.6, the ground's blocks 4.4 and the homes' tables 2.6. Page faults, across all of these, took 4.6.
+Reading and copying 5.5 GB once would take about 2. So loading is still ten times its roofline. The next step is to store blocks as memory has them.
+
+| Tried, at 15 million | Seconds, against 17.7 | |
+|---|---|---|
+| Tenuring at once | 20.3 | |
+| The whole heap from the start | 17.1 | Within the noise |
+| ZGC; G1 | 16.9; 20.3 | |
+| The JDK's ahead-of-time cache, trained on this very start | 16.1 and 15.7, against 15.7 and 16.2 | It listens 0.2 to 1 s sooner. The cache holds no compiled code, so the compilers' work remains. Servers do without. |
+
+## All servers restart
+
+| | Restarts | Failed calls in each | Last second with over 100 | With any |
+|---|---|---|---|---|
+| Before | 1 | 47,000 | 24 | 25, the run's last |
+| Blocks packed once, and clients that avoid cold servers | 1 | 43,000 | 19 | 21 |
+| And calls wait in the client, and rows are read in place | 1 | 27,000 | 17 | 18 |
+| And each server begins with another third of the ground | 1 | 41,000, on a slower machine | 21 | 22 |
+| And the wait starts with the first reply, with two tries a second and not four | 3 | 7,200; 8,300; 13,900 | 8; 8; 10 | 16; 9; 20 |
+| And late writes are refused | 3 | 9,700; 15,000; 8,000 | 9; 9; 8 | 13; 19; 19 |
+
+The first three rows include 5,500 calls from the two seconds without servers.
+
+- **It was a congestion collapse.** Thousands of waiting searches went round the replicas, on code that was not yet compiled. Loading took 21 s in place of 15, elections took 5, and servers refused searches as overload.
+  Now every reply says that its server is loading (`Warmth`). Such a range is not out, for gets and writes too, and two reads a second try it. This replaced a list of ranges that each tick had made.
+- **A search needs one replica,** yet all three loaded the same ranges in the same order. Server and client now agree on who is first by the range's id. In the simulator all ground is somewhere before two thirds of the replicas are loaded.
+  Its gain by itself on real processes is **not shown**: its one run was the fourth row.
+- **Waiting made writes worse.** They were sent with a second left, and 3,700 a restart ended in doubt, where 1,000 had. A write that has used half of its time is now refused, which gave 1,100.
+- **The last failures,** up to 60 a second, were mostly searches that a server shed as a crowd's, since its cold loop was late with its peers' messages. It no longer sheds while it loads, nor for 8 s after. That came after these runs.
+
+In the first 14 s the compilers took 8.0 s of 26, the loaders 8.9 and the loop 4.7. So we tried to give the loop more:
+
+| Tried | Failed calls | |
+|---|---|---|
+| Four, two or one loader | 41,000; 37,000; 20,000 | One run each, and misleading |
+| One loader while the loop is over half busy (da53c573) | 15,400; 8,800; 11,900 | In turns with the fifth row above. No better, and ready 1 to 2 s later. Taken out. |
+| A lower priority for both compilers | 36,000, against 37,000 | |
+| The quick compiler alone | 14,000, against 37,000 | It shows what compiling costs. A JVM cannot turn the other on later. |
+
+A client holds 16,384 reads, which is 7 s of this load. Later ones fail at once until the ground serves.
+
+## One server restarts
+
+A restarted server got its full share of reads at its first ping, and each of them waited for a hedge. Now it gets none while it loads or catches up. For 20 s more it gets copies, whose replies are dropped,
+so that it compiles the real path from real traffic. A slow start, as load balancers have, would still give over 1% of the reads to interpreted code. Searches made up by the server would miss its sockets.
+
+It is spared only while two other replicas are fit. Otherwise a rolling restart would leave all reads to one.
+
+| One run each | Calm p99, ms | The 47 s from the kill on | Ready after, s |
+|---|---|---|---|
+| Before | 5.9 | 6.9 | 28 |
+| Cold servers avoided | 3.6 | 6.8 | 22 |
+| And the next row of changes above | 4.5 | 7.8 | 20 |
+
+No call failed in any. **These runs show no gain in p99.** Hedges had already hidden the cold server, and what is left is the survivors' tail.
+
+## A server falls silent
+
+With two replicas left, a read needs both: one searches, and the other is its witness. No hedge is possible, so p99 shows every delay of either loop. That is inherent with three replicas.
+
+| A server frozen for 10 s, profiled | p99 before, ms | Frozen | A survivor's optimizing compiler, s |
+|---|---|---|---|
+| The first time | 11.2 | 28.3 | 2.6 |
+| The second time | 8.9 | 15.1 | 0.4 |
+| With `threads=2`: the first; the second | 7.6; 20.0 | 12.9; 8.2 | |
+
+So a first failure costs twice what a later one does, since it takes paths that the compiler had left out, as [found before](tail-through-failures.md#what-is-left). Nothing was changed for this.
