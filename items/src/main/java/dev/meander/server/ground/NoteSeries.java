@@ -13,15 +13,18 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes in the order that they were made. There is no index: only notes at least as new as a given version ever matter,
- * and since versions follow time, those are the last ones. For a step they are few. A fetch may be far behind, so it
- * looks for all its names in one pass.
+ * Notes in the order that they were made. Only notes at least as new as a given version ever matter, and since versions
+ * follow time, those are the last ones. For a prompt step they are few, and late steps share a {@link NoteIndex}. A fetch
+ * may be far behind, so it looks for all its names in one pass.
  *
  * <p>Each page is stored as one row at the series' key, under a name that no item can have.
  */
 final class NoteSeries {
     private static final int FIRST_ROOM_BYTES = 256;
     private static final int BUCKET_BITS = 6;
+
+    /** Searching more than this for one key costs more than indexing each note. */
+    private static final int UNINDEXED_PAGES = 8;
 
     record Position(NotePage page, int end) {
         long number() {
@@ -47,11 +50,14 @@ final class NoteSeries {
     /** The same for the notes that were loaded or copied, whatever their cells. */
     private long unsortedVersion;
 
+    /** From a late step until notes are next forgotten. */
+    private @Nullable NoteIndex index;
+
     NoteSeries(Key key) {
         this.key = key;
     }
 
-    /** Rows come in the order of numbers. */
+    /** Rows come in the order of numbers, and before any other use. */
     void load(byte[] row) {
         NotePage page = new NotePage(key, row);
         pages.add(page);
@@ -64,13 +70,13 @@ final class NoteSeries {
     }
 
     long memoryBytes() {
-        return bytes + (long) spare.size() * NotePage.ROOM_BYTES;
+        return bytes + (long) spare.size() * NotePage.ROOM_BYTES + (index == null ? 0 : index.memoryBytes());
     }
 
     /** The newest note at this key, if its version is at least the given one. */
     @Nullable
     Note newest(long cell, ItemName name, long version) {
-        if (Math.max(unsortedVersion, highestByBucket[bucket(cell)]) < version) {
+        if (Math.max(unsortedVersion, highestByBucket[bucket(cell)]) < version || indexRulesOut(cell, name, version)) {
             return null;
         }
         for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
@@ -82,6 +88,14 @@ final class NoteSeries {
             }
         }
         return null;
+    }
+
+    private boolean indexRulesOut(long cell, ItemName name, long version) {
+        int older = pages.size() - 1 - UNINDEXED_PAGES;
+        if (index == null && older >= 0 && pages.get(older).highestSoFar >= version) {
+            index = new NoteIndex(pages);
+        }
+        return index != null && !index.mayHave(cell, name.hash(), version);
     }
 
     /** Offers the pages that may have a note that is wanted, newest first. */
@@ -122,6 +136,7 @@ final class NoteSeries {
 
     /** Returns the highest version among the notes forgotten. */
     long forgetUpTo(long number, Changes changes) {
+        index = null;
         long highest = 0;
         int gone = 0;
         List<Position> kept = new ArrayList<>();
@@ -187,6 +202,9 @@ final class NoteSeries {
         bytes += added;
         highestVersion = Math.max(highestVersion, pages.getLast().highestVersion);
         pages.getLast().highestSoFar = highestVersion;
+        if (index != null) {
+            index.add(pages.getLast(), pages.getLast().end());
+        }
     }
 
     /** NoteSeries of one number, which a merge can bring, share a page, so that pages have different names. */
