@@ -38,7 +38,7 @@ final class PendingRecords {
     private long nextId = FIRST_ID;
 
     static boolean owns(long id) {
-        return id <= FIRST_ID;
+        return id <= FIRST_ID && !EntryRecords.owns(id);
     }
 
     /** The pending changes among a checkpoint's records, by range. */

@@ -25,6 +25,7 @@ import dev.meander.wire.MapReply;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +70,7 @@ public final class Persistence implements ReplicaHost.Store {
     public final DiskWork work;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
+    private final EntryRecords entries = new EntryRecords();
 
     /** By range: its replica at the last durable checkpoint, of those since the server started. */
     private final Map<Long, Saved> savedReplicas = new HashMap<>();
@@ -231,6 +233,7 @@ public final class Persistence implements ReplicaHost.Store {
         savedReplicas.remove(replica.id());
         changes.deleteRecord(replica.id());
         pending.removed(replica.id(), changes);
+        entries.removed(replica.id(), changes);
         marks.add(replica, changes);
     }
 
@@ -369,7 +372,8 @@ public final class Persistence implements ReplicaHost.Store {
             if (replica.status != Replica.Status.REMOVED) {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
-                changes.putRecord(replica.id(), pending.withoutOld(replica.record(), changes));
+                ReplicaRecord record = pending.withoutOld(replica.record(), changes);
+                changes.putRecord(replica.id(), isUpgraded() ? entries.withoutEntries(record, changes) : record);
                 long index = replica.applied();
                 callbacks.add(replica.state().checkpointed());
                 callbacks.add(() -> saved(replica, range, index));
@@ -448,6 +452,11 @@ public final class Persistence implements ReplicaHost.Store {
         written.setLargerThanMemory(services.counters().memory.isShort());
     }
 
+    /** Until then this folder may go back to 0.4.0, which keeps no absorbers and knows no {@link EntryRecords}. */
+    private boolean isUpgraded() {
+        return services.version().current() >= Protocol.SINCE_0_5;
+    }
+
     private void saveNode() {
         // Clients' stamps follow the clock also while nothing is written, so versions do not show how far it got.
         long clock = services.clock().now();
@@ -473,9 +482,7 @@ public final class Persistence implements ReplicaHost.Store {
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
         List<Server> servers = services.map().servers();
-        // Until the upgrade this folder may go back to 0.4.0, which keeps no absorbers.
-        boolean upgraded = services.version().current() >= Protocol.SINCE_0_5;
-        if ((upgraded && marks.sweep(changes)) || !servers.equals(savedServers)) {
+        if ((isUpgraded() && marks.sweep(changes)) || !servers.equals(savedServers)) {
             savedServers = servers;
             changes.putRecord(
                     SavedState.SERVERS_RECORD,

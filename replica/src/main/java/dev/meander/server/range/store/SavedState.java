@@ -32,7 +32,7 @@ import java.util.random.RandomGenerator;
  * @param servers with the absorbers of {@link RemovalMarks}
  * @param removed the last replica id of each range that has left this server
  * @param marked those ranges, as far as their {@link RemovalMarks} describe them
- * @param pendingRecords the ids of the {@link PendingRecords} whose changes {@code replicas} now hold
+ * @param pendingRecords the ids of the {@link PendingRecords} and {@link EntryRecords} whose contents {@code replicas} now hold
  */
 public record SavedState(
         NodeRecord node,
@@ -80,6 +80,7 @@ public record SavedState(
         Map<Long, Long> removed = new HashMap<>();
         List<RangeDescriptor> marked = new ArrayList<>();
         Map<Long, List<Change>> pending = PendingRecords.read(recovered.records());
+        Map<Long, List<RaftState>> entries = EntryRecords.read(recovered.records());
         List<Long> pendingRecords = new ArrayList<>();
         Map<Long, byte[]> feedHistory = new HashMap<>();
         for (Map.Entry<Long, byte[]> entry : recovered.records().entrySet()) {
@@ -97,14 +98,15 @@ public record SavedState(
                 remnants = Protos.parse(RemnantRecords.parser(), entry.getValue());
             } else if (HistoryLog.owns(id)) {
                 feedHistory.put(id, entry.getValue());
-            } else if (PendingRecords.owns(id)) {
+            } else if (PendingRecords.owns(id) || EntryRecords.owns(id)) {
                 pendingRecords.add(id);
             } else if (id < 0) {
                 removed.put(-id, Longs.fromByteArray(entry.getValue()));
                 RemovalMarks.rangeIn(entry.getValue()).ifPresent(marked::add);
             } else {
                 ReplicaRecord record = Protos.parse(ReplicaRecord.parser(), entry.getValue());
-                RaftState raft = Raft.replay(record.getRaft(), logged.getOrDefault(id, List.of()));
+                RaftState saved = EntryRecords.withEntries(record.getRaft(), entries.getOrDefault(id, List.of()));
+                RaftState raft = Raft.replay(saved, logged.getOrDefault(id, List.of()));
                 replicas.add(record.toBuilder()
                         .setRaft(
                                 recovered.doubtfulTail()
