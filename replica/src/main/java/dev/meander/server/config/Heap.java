@@ -71,7 +71,7 @@ public record Heap(long bytes) {
         return share(96 << 20, 16);
     }
 
-    /** The changed rows for which a checkpoint begins before its time. Each also writes all pending changes, twice. */
+    /** The changed rows for which a checkpoint begins before its time. */
     public long earlyCheckpoint() {
         return share(32 << 20, 64);
     }

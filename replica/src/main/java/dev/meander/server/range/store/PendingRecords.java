@@ -9,20 +9,24 @@ import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Keeps a home's long-pending changes out of its replica's record, which every checkpoint writes whole. Nearly all
  * changes end within milliseconds, so the first checkpoint that meets one leaves it in that record. The second gives it
- * a record of its own, which stays until the change is done. A value is thus written twice at most.
+ * a record of its own, which stays until the change is done. A large change gets that at once, so that its value
+ * is written only once.
  *
  * <p>Invariant: after each checkpoint, every pending change of a replica is in exactly one of the two places.
  */
 final class PendingRecords {
     /** These records have ids from here down, below the negated id of any range. */
     private static final long FIRST_ID = -(1L << 53);
+
+    /** Writing this much again costs about what a record does. */
+    private static final int LARGE_BYTES = 512;
 
     /**
      * What the last checkpoint of one range left.
@@ -58,13 +62,13 @@ final class PendingRecords {
     ReplicaRecord withoutOld(ReplicaRecord record, Changes changes) {
         long range = record.getRange().getId();
         Saved before = byRange.getOrDefault(range, NOTHING);
-        Map<Long, Long> ids = new TreeMap<>();
+        Map<Long, Long> ids = new LinkedHashMap<>();
         RangeMeta.Builder meta = record.getMeta().toBuilder().clearPending();
         long newest = 0;
         for (Change change : record.getMeta().getPendingList()) {
             long version = change.getVersion();
             newest = Math.max(newest, version);
-            if (version > before.newest) {
+            if (version > before.newest && change.getSerializedSize() < LARGE_BYTES) {
                 meta.addPending(change);
             } else {
                 long key = change.getItemCount() == 0 ? version : -version;

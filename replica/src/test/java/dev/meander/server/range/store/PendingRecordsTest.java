@@ -2,8 +2,7 @@ package dev.meander.server.range.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.geo.Key;
-import dev.meander.geo.Span;
+import com.google.protobuf.ByteString;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.RangeDescriptor;
@@ -11,15 +10,13 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class PendingRecordsTest implements Changes.Target {
+class PendingRecordsTest {
     private static final long RANGE = 1 << 20;
 
     private final PendingRecords pending = new PendingRecords();
-    private final Map<Long, byte[]> disk = new TreeMap<>();
-    private int written;
+    private final StoredRecords disk = new StoredRecords();
 
     @Test
     void aChangeThatStaysPendingIsWrittenApartOnceAndGoesWhenItIsDone() {
@@ -28,12 +25,25 @@ class PendingRecordsTest implements Changes.Target {
 
         for (int i = 0; i < 3; i++) {
             assertThat(checkpoint(change)).isEmpty();
-            assertThat(PendingRecords.read(disk)).isEqualTo(Map.of(RANGE, List.of(change)));
+            assertThat(PendingRecords.read(disk.records)).isEqualTo(Map.of(RANGE, List.of(change)));
         }
-        assertThat(written).isOne();
+        assertThat(disk.written).isOne();
 
         assertThat(checkpoint()).isEmpty();
-        assertThat(disk).isEmpty();
+        assertThat(disk.records).isEmpty();
+    }
+
+    @Test
+    void aLargeChangeIsWrittenOnlyOnce() {
+        Change change = Change.newBuilder()
+                .setVersion(7)
+                .setValue(ByteString.copyFrom(new byte[1000]))
+                .build();
+
+        assertThat(checkpoint(change)).isEmpty();
+        assertThat(PendingRecords.read(disk.records)).isEqualTo(Map.of(RANGE, List.of(change)));
+        assertThat(checkpoint(change)).isEmpty();
+        assertThat(disk.written).isOne();
     }
 
     @Test
@@ -44,7 +54,7 @@ class PendingRecordsTest implements Changes.Target {
         checkpoint(packed);
 
         checkpoint(first);
-        assertThat(PendingRecords.read(disk)).isEqualTo(Map.of(RANGE, List.of(first)));
+        assertThat(PendingRecords.read(disk.records)).isEqualTo(Map.of(RANGE, List.of(first)));
     }
 
     /** Gives the changes that stay in the replica's own record. */
@@ -55,30 +65,7 @@ class PendingRecordsTest implements Changes.Target {
                 .setMeta(RangeMeta.newBuilder().addAllPending(List.of(all)))
                 .build();
         ReplicaRecord saved = pending.withoutOld(record, changes);
-        changes.replay(this);
+        changes.replay(disk);
         return saved.getMeta().getPendingList();
     }
-
-    @Override
-    public void putRecord(long id, byte[] value) {
-        disk.put(id, value);
-        written++;
-    }
-
-    @Override
-    public void deleteRecord(long id) {
-        disk.remove(id);
-    }
-
-    @Override
-    public void putRow(Key key, byte[] name, byte[] value) {}
-
-    @Override
-    public void deleteRow(Key key, byte[] name) {}
-
-    @Override
-    public void deleteRows(Span span) {}
-
-    @Override
-    public void cullRows(Span span, byte[] prefix) {}
 }
