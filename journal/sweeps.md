@@ -76,3 +76,23 @@ Dead rows may now reach 80 to 140% of the live ones, but no more than the slack.
 | Folder at the end, MB | 343, 306 | 575, 321 |
 
 The price is room, and a start that reads up to 1.75 GiB more. A full-size server gains little, as its 20 to 35% is about the slack.
+
+## A crowd needs no sweep
+
+In the stadium on [24 machines](full-size-run.md), merges took 13% of the process on two servers, and 1% on most others. Those two were sweeping 5 GB at full speed, for the dead rows of 80,000 items. The others had been
+saved by a merge of the second level, which comes every 128 s. A crowd fills the slack sooner.
+
+Now a sweep that is due gives way to a merge of only the newer runs, if the indexes show that a third of their bytes lie at keys where the older runs have nothing for them to replace. Even traffic fails that test, and so does an import.
+
+A store alone on two cores of a busy machine, one run each. All sizes were a quarter of the real ones, the slack too: 1.2 GB, 20,000 ids of 1 KB, and 875,000 moves with their kept rows.
+
+| | Before | After |
+|---|---|---|
+| Sweeps; merges in their place | 4; 0 | 0; 6 |
+| Read, MB | 6,902 | 2,675 |
+| Written, MB | 7,084 | 2,742 |
+| CPU, with checkpoints and the load, s | 14.9 | 11.9 |
+| Largest folder, MB | 2,055 | 2,070 |
+
+A store of 2.2 GB under the whole slack gained less: it wrote 19% less, and its folder peaked at 5.1 GB where it had at 4.6. So the newer runs may be at most half of the live rows.
+Such a merge cannot drop deletions, so a crowd that stays still brings a sweep in the end.

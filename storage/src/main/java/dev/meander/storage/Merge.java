@@ -22,7 +22,7 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
     static final int WIDTH = 16;
 
     /** Larger runs are left to a sweep, so that the index of one always fits an array. */
-    private static final long MOST_MERGED_BYTES = 8L << 30;
+    static final long MOST_MERGED_BYTES = 8L << 30;
 
     /** Checkpoints this large come in a flood, such as an import. A sweep will soon rewrite their runs, so they pile up for it. */
     private static final long FLOOD_BYTES = 12 << 20;

@@ -265,9 +265,15 @@ final class Store {
         }
         if (sweep.isDue(runs, !largerThanMemory && space.fits(ROOMY_BYTES), System.nanoTime())
                 && space.fits(sweep.roomNeeded(runs))) {
-            Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
-            commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
-            sweep.begun(System.nanoTime());
+            Optional<Merge> substitute =
+                    sweep.substitute(runs).filter(merge -> merge.bytes() <= sweep.roomNeeded(runs));
+            if (substitute.isEmpty()) {
+                Run first = writeRun(out -> Optional.of(out.finish(Run.SLICE, List.of())));
+                commit(runs.inserting(runs.list().size(), first), manifest.latest(), Map.of());
+                sweep.begun(System.nanoTime());
+            } else if (merging.isEmpty() && beingThinned == null) {
+                start(substitute.get());
+            }
         }
         List<Merge> due = Merge.due(runs, this::isBeingMerged);
         if (!merging.containsKey(Run.SLICE)) {

@@ -135,6 +135,41 @@ class FileDiskTest {
     }
 
     @Test
+    void aCrowdsDeadRowsGoWithoutTheOthersBeingRewritten() throws IOException {
+        File runs = dir.resolve("data/runs").toFile();
+        BooleanSupplier freed =
+                () -> Stream.of(runs.listFiles()).mapToLong(File::length).sum() < 5_500_000;
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            overwrite(driver, 4000, 0);
+            overwrite(driver, 4000, 0);
+            assertThat(driver.runUntil(freed, Duration.ofSeconds(20))).isTrue();
+            List<File> slices = Stream.of(runs.listFiles())
+                    .filter(run -> run.length() > 1000)
+                    .toList();
+
+            for (int round = 1; round <= 15; round++) {
+                overwrite(driver, 115, round);
+            }
+
+            assertThat(driver.runUntil(freed, Duration.ofSeconds(20))).isTrue();
+            assertThat(slices).filteredOn(File::exists).hasSizeGreaterThan(10);
+            assertThat(driver.read(Span.ALL))
+                    .hasSize(4000)
+                    .startsWith(Model.describe(new Key(0, 0), new byte[1], new byte[1000 - 15]));
+        }
+    }
+
+    /** The first so many of 4,000 rows. */
+    private static void overwrite(Driver driver, int rows, int round) {
+        Changes changes = new Changes();
+        LongStream.range(0, rows)
+                .forEach(cell -> changes.putRow(new Key(cell, 0), new byte[1], new byte[1000 - round]));
+        changes.estimateLive(4000, 4_000_000);
+        changes.setLargerThanMemory(true);
+        driver.checkpoint(changes);
+    }
+
+    @Test
     void aSlowReadHoldsUpNeitherCheckpointsNorOtherReadsAndKeepsItsRuns() throws IOException {
         Model model = new Model(6);
         try (Driver driver = new Driver(dir, Driver.SMALL)) {

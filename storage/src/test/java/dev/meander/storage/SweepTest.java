@@ -102,6 +102,27 @@ class SweepTest {
         assertThat(tight.isDue(runs, true, 0)).isTrue();
     }
 
+    @Test
+    void rowsThatReplaceEachOtherAreMergedOnceInPlaceOfASweep() throws IOException {
+        Runs runs = new Runs(List.of(run(Run.SLICE, 70_000)));
+        Sweep sweep = new Sweep(runs, 1000, 200_000, new SplittableRandom(1), 0);
+        sweep.estimateLive(runs.bytes());
+        assertThat(sweep.substitute(runs.inserting(1, run(0, 1)).inserting(2, run(0, 30_000))))
+                .isEmpty();
+        for (int i = 1; i <= 10; i++) {
+            runs = runs.inserting(i, run(0, 3000));
+        }
+
+        Merge merge = sweep.substitute(runs).orElseThrow();
+
+        assertThat(merge.inputs()).isEqualTo(runs.between(1, 11));
+        assertThat(merge.whole()).isFalse();
+        Runs merged = runs.replacing(merge.inputs(), run(merge.level(), 3000));
+        assertThat(sweep.substitute(merged.inserting(2, run(0, 3000)))).isEmpty();
+        sweep.demand();
+        assertThat(sweep.substitute(runs)).isEmpty();
+    }
+
     private Run run(int level, int rows) throws IOException {
         Changes changes = new Changes();
         IntStream.range(0, rows).forEach(cell -> changes.putRow(new Key(cell, 0), new byte[1], new byte[100]));
