@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -27,13 +27,13 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Items that take turns to move about the zones, and the events that each move has caused. Events may be told from any thread. */
+/** Items that take turns to move about the zones, and the events that each move has caused. */
 final class Movers {
     static final String LAYER = "bench-watch-movers";
 
     private static final int ONE_FAR_MOVE_IN = 20;
 
-    private record Move(Position to, long version, long sentNanos, long acknowledgedNanos) {}
+    private record Move(Position to, long version, long acknowledgedNanos) {}
 
     /** The events of one version: a sum of their hashes, and when the last came. */
     private record Told(long hash, int count, long nanos) {}
@@ -46,12 +46,10 @@ final class Movers {
     private final Zones zones;
     private final List<Mover> movers;
     private final AtomicLong refused = new AtomicLong();
-    private volatile long lastEventNanos = System.nanoTime();
 
     Movers(Zones zones, int count) {
         this.zones = zones;
-        this.movers = Stream.generate(
-                        () -> new Mover(Collections.synchronizedList(new ArrayList<>()), new ConcurrentHashMap<>()))
+        this.movers = Stream.generate(() -> new Mover(Collections.synchronizedList(new ArrayList<>()), new HashMap<>()))
                 .limit(count)
                 .toList();
     }
@@ -75,8 +73,7 @@ final class Movers {
                     haunts[id].centre(), random.nextDouble(-reach, reach), random.nextDouble(-reach, reach));
             writes.add(client.write(Write.put(LAYER, "" + id, to.lat(), to.lon(), world.value(i))
                             .unfolded())
-                    .thenAccept(
-                            saved -> movers.get(id).moves.add(new Move(to, saved.version(), due, System.nanoTime())))
+                    .thenAccept(saved -> movers.get(id).moves.add(new Move(to, saved.version(), System.nanoTime())))
                     .exceptionally(this::refused));
             while (!writes.isEmpty() && (writes.element().isDone() || writes.size() > movers.size())) {
                 writes.remove().join();
@@ -93,22 +90,16 @@ final class Movers {
         return null;
     }
 
-    void told(int id, long version, int zone, String type) {
-        long now = System.nanoTime();
-        lastEventNanos = now;
+    void told(int id, long version, long hash, long nanos) {
         movers.get(id)
                 .told
                 .merge(
                         version,
-                        new Told(hash(zone, type), 1, now),
-                        (old, next) -> new Told(old.hash + next.hash, old.count + 1, now));
+                        new Told(hash, 1, nanos),
+                        (old, _) -> new Told(old.hash + hash, old.count + 1, Math.max(old.nanos, nanos)));
     }
 
-    long quietNanos() {
-        return System.nanoTime() - lastEventNanos;
-    }
-
-    /** Checks every move, and times those that were due from then on. */
+    /** Checks every move, and times those that were acknowledged from then on. */
     Verdict judge(boolean withUpdates, long fromNanos) {
         Histogram delays = new Histogram(3);
         long events = 0;
@@ -127,9 +118,9 @@ final class Movers {
                         mover.told.remove(move.version), new Told(0, 0, move.acknowledgedNanos));
                 events += told.count;
                 wrong += told.hash == due ? 0 : 1;
-                timed += move.sentNanos >= fromNanos ? 1 : 0;
+                timed += move.acknowledgedNanos >= fromNanos ? 1 : 0;
                 endNanos = Math.max(endNanos, told.nanos);
-                if (told.count > 0 && move.sentNanos >= fromNanos) {
+                if (told.count > 0 && move.acknowledgedNanos >= fromNanos) {
                     delays.recordValue(Math.max(0, told.nanos - move.acknowledgedNanos));
                 }
                 before = after;
@@ -143,7 +134,7 @@ final class Movers {
         return zones.stream().mapToLong(zone -> hash(zone, type)).sum();
     }
 
-    private static long hash(int zone, String type) {
+    static long hash(int zone, String type) {
         return new SplittableRandom((long) zone << Integer.SIZE ^ type.hashCode()).nextLong();
     }
 }

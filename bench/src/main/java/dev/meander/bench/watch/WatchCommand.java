@@ -1,43 +1,29 @@
 package dev.meander.bench.watch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.meander.bench.Output;
 import dev.meander.bench.WorldOptions;
 import dev.meander.bench.world.World;
-import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
-import dev.meander.client.MeanderException;
 import dev.meander.launch.ClusterOptions;
 import dev.meander.launch.LocalCluster;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "watch", description = "Time many watches or fences on one gateway, and check all their events.")
 public final class WatchCommand implements Callable<Integer> {
-    private static final JsonMapper JSON = new JsonMapper();
-
     /** Events that have not come after so long a silence count as missed. */
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
@@ -76,8 +62,6 @@ public final class WatchCommand implements Callable<Integer> {
     @Option(names = "--duration", description = "Seconds of timing. Default: ${DEFAULT-VALUE}.")
     private int duration = 20;
 
-    record Data(int id, long version, @Nullable Integer fence) {}
-
     @Override
     public Integer call() throws InterruptedException {
         if (rate <= 0 || radius <= 0 || warmup < 0 || Ints.min(duration, circles, moverCount) < 1) {
@@ -90,27 +74,19 @@ public final class WatchCommand implements Callable<Integer> {
         Zones zones = new Zones(world, circles, radius);
         Movers movers = new Movers(zones, moverCount);
         Map<String, Object> figures = new LinkedHashMap<>();
-        HttpClient http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .executor(Runnable::run)
-                .build();
+        List<Listener> listeners = listeners(url, zones);
         try (MeanderClient client = cluster.connect()) {
             client.dropLayer(Movers.LAYER);
-            List<HttpRequest> requests = requests(url, zones);
             long began = System.nanoTime();
-            for (List<Integer> some :
-                    Lists.partition(IntStream.range(0, requests.size()).boxed().toList(), STARTING_AT_ONCE)) {
-                some.stream()
-                        .map(zone -> listen(http, requests.get(zone), zone, movers))
-                        .toList()
-                        .forEach(CompletableFuture::join);
+            for (List<Listener> some : Lists.partition(listeners, STARTING_AT_ONCE)) {
+                some.stream().map(Listener::start).toList().forEach(CompletableFuture::join);
             }
             long ready = System.nanoTime();
             movers.move(client.async(), world, rate, warmup + duration);
             do {
                 Thread.sleep(SILENCE);
-            } while (movers.quietNanos() < SILENCE.toNanos());
-            http.shutdownNow();
+            } while (listeners.stream().anyMatch(listener -> listener.hasHeardWithin(SILENCE)));
+            listeners.forEach(listener -> listener.finish(movers));
             Movers.Verdict verdict = movers.judge(!fences, ready + warmup * 1_000_000_000L);
             client.dropLayer(Movers.LAYER);
 
@@ -125,51 +101,21 @@ public final class WatchCommand implements Callable<Integer> {
             output.print(figures);
             return verdict.wrong() == 0 ? 0 : 1;
         } finally {
-            http.shutdownNow();
+            listeners.forEach(Listener::stop);
         }
     }
 
-    private List<HttpRequest> requests(String url, Zones zones) {
+    private List<Listener> listeners(String url, Zones zones) {
         if (fences) {
-            return List.of(HttpRequest.newBuilder(URI.create(url + "/v1/fences?layer=" + Movers.LAYER))
-                    .POST(BodyPublishers.ofString(zones.geoJson()))
-                    .build());
+            return List.of(new Listener(
+                    url + "/v1/fences?layer=" + Movers.LAYER, zones.geoJson().getBytes(UTF_8), 0));
         }
         return zones.all.stream()
-                .map(zone -> url + "/v1/watch?layer=" + Movers.LAYER + "&lat="
-                        + zone.centre().lat() + "&lon=" + zone.centre().lon() + "&radius_m=" + zone.meters())
-                .map(target -> HttpRequest.newBuilder(URI.create(target)).build())
+                .map(zone -> new Listener(
+                        url + "/v1/watch?layer=" + Movers.LAYER + "&lat="
+                                + zone.centre().lat() + "&lon=" + zone.centre().lon() + "&radius_m=" + zone.meters(),
+                        new byte[0],
+                        zone.number()))
                 .toList();
-    }
-
-    /** Completes when it is ready. A later failure shows as missed events. */
-    private static CompletableFuture<Void> listen(HttpClient http, HttpRequest request, int zone, Movers movers) {
-        CompletableFuture<Void> ready = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> {
-            String line = "";
-            try (Stream<String> body =
-                    http.sendAsync(request, BodyHandlers.ofLines()).join().body()) {
-                String type = "";
-                for (Iterator<String> lines = body.iterator(); lines.hasNext(); ) {
-                    line = lines.next();
-                    if (line.startsWith("event: ")) {
-                        type = line.substring("event: ".length());
-                    } else if (line.startsWith("data: ")) {
-                        switch (type) {
-                            case "ready" -> ready.complete(null);
-                            case "error" -> System.err.println("A watch has failed: " + line);
-                            default -> {
-                                Data data = JSON.readValue(line.substring("data: ".length()), Data.class);
-                                movers.told(data.id, data.version, Objects.requireNonNullElse(data.fence, zone), type);
-                            }
-                        }
-                    }
-                }
-            } catch (UncheckedIOException | CompletionException e) {
-                line = e.toString();
-            }
-            ready.completeExceptionally(new MeanderException(ErrorCode.UNAVAILABLE, "a watch did not begin: " + line));
-        });
-        return ready;
     }
 }
