@@ -22,6 +22,9 @@ final class HistoryScan {
     /** In one task of the loop. */
     private static final int SLICE_BYTES = 512 << 10;
 
+    /** Of blocks at once. One after another, each would wait for a pass of a busy loop, and a reader could never catch up. */
+    private static final int MAX_READS = 12;
+
     private final Loop loop;
     private final HistoryLog log;
     private final HistoryRequest request;
@@ -34,6 +37,11 @@ final class HistoryScan {
     private final List<HistoryRecord> records = new ArrayList<>();
     private int recordBytes;
     private long readBytes;
+
+    /** The tasks that will resume it. */
+    private int reading;
+
+    private boolean damaged;
 
     /** @param reply says up to which time records are wanted, and gets them */
     HistoryScan(
@@ -56,25 +64,51 @@ final class HistoryScan {
     }
 
     void resume() {
-        for (int slice = 0; hasNext(); ) {
+        for (int slice = 0; !damaged && reading < MAX_READS && hasNext(); ) {
             if (slice >= SLICE_BYTES) {
-                loop.executeLast(this::resume);
+                reading++;
+                loop.executeLast(this::readEnded);
                 return;
             }
             Block block = blocks.remove();
+            // Without the blocks that reach back to the start, the reply could not get on at all.
+            readBytes += block.minTime() > request.getAfter() + 1 ? block.length() : 0;
             byte[] cached = block.bytes();
             if (cached == null) {
-                log.read(
-                        block,
-                        bytes -> {
-                            take(block, bytes);
-                            resume();
-                        },
-                        lost);
-                return;
+                read(block);
+            } else {
+                take(block, cached);
+                slice += block.length();
             }
-            take(block, cached);
-            slice += block.length();
+        }
+        if (reading == 0) {
+            finish();
+        }
+    }
+
+    private void read(Block block) {
+        reading++;
+        log.read(
+                block,
+                bytes -> {
+                    take(block, bytes);
+                    readEnded();
+                },
+                () -> {
+                    damaged = true;
+                    readEnded();
+                });
+    }
+
+    private void readEnded() {
+        reading--;
+        resume();
+    }
+
+    private void finish() {
+        if (damaged) {
+            lost.run();
+            return;
         }
         records.removeIf(record -> record.time() > reply.getThrough());
         reply.setRecords(UnsafeByteOperations.unsafeWrap(pack(records)));
@@ -93,8 +127,6 @@ final class HistoryScan {
     }
 
     private void take(Block block, byte[] bytes) {
-        // Without the blocks that reach back to the start, the reply could not get on at all.
-        readBytes += block.minTime() > request.getAfter() + 1 ? block.length() : 0;
         long through = reply.getThrough();
         List<HistoryRecord> wanted = new ArrayList<>();
         for (int at = 0; at < block.length(); ) {
