@@ -29,6 +29,7 @@
     <module>bench</module>
     <module>check</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>examples</module>
   </modules>
   <properties>

@@ -1,0 +1,69 @@
+package dev.meander.kafka;
+
+import com.google.common.collect.Maps;
+import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+
+/** A change as Connect's data. A map's values have one type there, so an item's fields are in four maps. */
+final class ChangeStructs {
+    static final Schema KEY = SchemaBuilder.struct()
+            .name("dev.meander.Name")
+            .field("layer", Schema.STRING_SCHEMA)
+            .field("id", Schema.STRING_SCHEMA)
+            .build();
+
+    static final Schema VALUE = SchemaBuilder.struct()
+            .name("dev.meander.Change")
+            .field("op", Schema.STRING_SCHEMA)
+            .field("layer", Schema.STRING_SCHEMA)
+            .field("id", Schema.STRING_SCHEMA)
+            .field("version", Schema.INT64_SCHEMA)
+            .field("lat", Schema.OPTIONAL_FLOAT64_SCHEMA)
+            .field("lon", Schema.OPTIONAL_FLOAT64_SCHEMA)
+            .field("value", Schema.OPTIONAL_BYTES_SCHEMA)
+            .field("ttl_ms", Schema.OPTIONAL_INT64_SCHEMA)
+            .field("numbers", mapOf(Schema.FLOAT64_SCHEMA))
+            .field("large_integers", mapOf(Schema.INT64_SCHEMA))
+            .field("texts", mapOf(Schema.STRING_SCHEMA))
+            .field("booleans", mapOf(Schema.BOOLEAN_SCHEMA))
+            .build();
+
+    private ChangeStructs() {}
+
+    static Struct key(ItemChange change) {
+        return new Struct(KEY).put("layer", change.layer()).put("id", change.id());
+    }
+
+    static Struct value(ItemChange change) {
+        Struct value = new Struct(VALUE)
+                .put("op", change.op().label())
+                .put("layer", change.layer())
+                .put("id", change.id())
+                .put("version", change.version());
+        Item item = change.item();
+        return item == null
+                ? value
+                : value.put("lat", item.lat())
+                        .put("lon", item.lon())
+                        .put("value", item.value())
+                        .put(
+                                "ttl_ms",
+                                item.timeLeft() == null ? null : item.timeLeft().toMillis())
+                        .put("numbers", fields(item, Double.class))
+                        .put("large_integers", fields(item, Long.class))
+                        .put("texts", fields(item, String.class))
+                        .put("booleans", fields(item, Boolean.class));
+    }
+
+    private static Map<String, Object> fields(Item item, Class<?> type) {
+        return Maps.filterValues(item.fields(), type::isInstance);
+    }
+
+    private static Schema mapOf(Schema values) {
+        return SchemaBuilder.map(Schema.STRING_SCHEMA, values).optional().build();
+    }
+}

@@ -1,0 +1,150 @@
+package dev.meander.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import dev.meander.client.MeanderClient;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.launch.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real servers, a real broker and a real worker. */
+class SourceConnectorTest {
+    private static final JsonMapper JSON = new JsonMapper();
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private final List<String> written = new ArrayList<>();
+    private final List<JsonNode> read = new ArrayList<>();
+
+    @Test
+    void eachChangeComesOnceThoughTheWorkerAndTheServersAreKilled(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());
+        try (RealKafka kafka = new RealKafka(dir);
+                KafkaConsumer<String, String> consumer = consumerOf(kafka)) {
+            kafka.startBroker();
+            Process worker = kafka.startWorker();
+            cluster.start();
+            try (MeanderClient client = cluster.connect()) {
+                moveAll(client);
+                await("the worker", () -> create(kafka, cluster));
+                consumer.subscribe(List.of("bikes"));
+                awaitAll(consumer);
+
+                for (int round = 0; round < 20; round++) {
+                    moveAll(client);
+                    if (round == 10) {
+                        worker.destroyForcibly().waitFor();
+                    }
+                }
+                kafka.startWorker();
+                awaitAll(consumer);
+
+                cluster.kill();
+                cluster.start();
+                written.add("delete 7 " + client.delete("bikes", "7").version());
+                awaitAll(consumer);
+            }
+        } finally {
+            cluster.kill();
+        }
+
+        List<String> given = Lists.transform(
+                read,
+                change ->
+                        change.get("op").asString() + " " + change.get("id").asString() + " " + change.get("version"));
+        assertThat(byId(given)).isEqualTo(byId(written));
+        assertThat(read.get(0).toString().replace('"', '\''))
+                .contains(
+                        "'value':'dg=='",
+                        "'numbers':{'n':1.5}",
+                        "'large_integers':{'i':9223372036854775807}",
+                        "'texts':{'t':'x'}",
+                        "'booleans':{'b':true}");
+    }
+
+    private void moveAll(MeanderClient client) {
+        Map<String, Object> fields = Map.of("n", 1.5, "i", Long.MAX_VALUE, "t", "x", "b", true);
+        List<Outcome> outcomes = client.batch(IntStream.range(0, 200)
+                .mapToObj(id -> Write.put("bikes", "" + id, id % 90, written.size() % 179, new byte[] {'v'})
+                        .fields(fields))
+                .toList());
+        assertThat(outcomes).allMatch(Outcome::saved);
+        IntStream.range(0, outcomes.size())
+                .forEach(id -> written.add("put " + id + " " + outcomes.get(id).version()));
+    }
+
+    private static ListMultimap<String, String> byId(List<String> changes) {
+        return Multimaps.index(changes, change -> change.split(" ", -1)[1]);
+    }
+
+    private void awaitAll(KafkaConsumer<String, String> consumer) throws Exception {
+        await(written.size() + " changes", () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> read.add(JSON.readTree(record.value())));
+            return read.size() >= written.size();
+        });
+    }
+
+    private static void await(String what, Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadline).as(what).isNegative();
+            Thread.sleep(50);
+        }
+    }
+
+    private static boolean create(RealKafka kafka, LocalCluster cluster) throws InterruptedException {
+        Map<String, String> config = Map.of(
+                "connector.class", MeanderSourceConnector.class.getName(),
+                "meander.servers", String.join(",", cluster.addresses()),
+                "meander.layers", "bikes",
+                "meander.slices", "2",
+                "tasks.max", "2",
+                "topic", "bikes");
+        HttpRequest request = HttpRequest.newBuilder(URI.create(kafka.worker + "/connectors/bikes/config"))
+                .header("Content-Type", "application/json")
+                .PUT(HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(config)))
+                .build();
+        try {
+            return HTTP.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() < 300;
+        } catch (IOException notYetUp) {
+            return false;
+        }
+    }
+
+    private static KafkaConsumer<String, String> consumerOf(RealKafka kafka) {
+        return new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        kafka.broker,
+                        "group.id",
+                        "test",
+                        "auto.offset.reset",
+                        "earliest",
+                        "isolation.level",
+                        "read_committed"),
+                new StringDeserializer(),
+                new StringDeserializer());
+    }
+}
