@@ -110,6 +110,15 @@ class AddScenarioTest {
     }
 
     @Test
+    void addsThatWaitForEachOtherAllCount() {
+        Stage stage = new Stage(1, 3, Map.of());
+        assertThat(await(stage, stage.client.client.batch(List.of(ADD, ADD, ADD)))
+                        .getLast()
+                        .fields())
+                .containsEntry("n", 3.0);
+    }
+
+    @Test
     void aDroppedItemsFieldsDoNotCount() {
         Stage stage = new Stage(1, 3, Map.of());
         await(stage, stage.client.client.write(ADD));
