@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Finds the last note of each of many names in one pass over a range's notes, which have no index. */
+/** Finds the last note of each of many names in one pass over a range's notes, which have no index by name. */
 final class LastNotes {
     final Map<ItemName, Note> found = new HashMap<>();
 

@@ -184,7 +184,7 @@ public final class Replicas {
             // The next checkpoint retires the log that this record was replayed from.
             persistence.changed(replica);
         }
-        // That checkpoint also writes their pending changes into their own records again.
+        // That checkpoint also writes their entries and pending changes anew.
         saved.pendingRecords().forEach(persistence.changes()::deleteRecord);
         disk.onDamage(this::damaged);
     }
