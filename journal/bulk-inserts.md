@@ -137,3 +137,6 @@ One call for each server was not built. The calls of one instant already share t
 `NewItemFilter` stays. It is how a range on disk takes any new item, packed or single, so it is no second path.
 
 A restore goes as fast as an import. Three servers on eight cores of a busy machine restored 4 million items in 21.3 s, and imported them in 20.1 s, in one run. A loop took 2.8 µs a row, and a server wrote 1,000 bytes.
+
+**Importing ids that exist is still slower than in 0.4.0.** On the same cores, 3 million rows a second time took 29 to 41 s in four runs, against 22.5 s in one of 0.4.0. Writing pending changes to the manifest was 9% of a server's time, so we guessed that the
+window of 96,000 rows was too deep, where 0.4.0 had 40,000. With 39,000 it took 32.8 s against 33.5, so the guess was wrong, and the change of one constant was dropped. The cause is not known.

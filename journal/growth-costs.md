@@ -32,7 +32,7 @@ end in doubt for the first seconds, where a quiet link would have had it refused
 | Links that it uses | 18 | 30 |
 | Servers that a restart disturbs, for two restarts | 8 | 10 |
 
-A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
+A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. It first scaled the restarted server too, and then passed or failed by which two it drew. The margin is thin all the same: the mean server has 7.25 peers among 24 and 8.86 among 400, which is 19.5% more with itself and 22% without. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
 
 ## 400 servers and 37,000 ranges
 
@@ -71,6 +71,8 @@ Both were found by reading the code, and their gains were not measured.
 - **The map.** A server fetched the changes of all ranges from three peers without a pause, and served as many, just as it had its elections to hold. With a whole map it now asks each peer for one page a tick. The bytes are the same, and take 5 s or more.
 - **Pair reports.** If three of the ten live recorders were a second late, a server reported to all, and then renewed with all for as long as the zone was down: 70,000 calls a second among 266 servers. Renewals now go only to the sample while that answers.
   The others still hear of every change (`PairReporterTest`).
+
+With both, `sim/simulate scale 150 12000 10` failed no call, and its history was right.
 
 ## What still grows
 
