@@ -37,6 +37,7 @@ The aim was 0.3 s for `meander get`. Medians of nine runs in turns, on two cores
 | The parser on the boot class path, with the archive; with the cache | 530; 458. Not kept. |
 | Without the parser's converters, without huge pages, or without replaying profiles | 509, 473, 433. Within the noise. |
 
+A third series gave 1,089, 971 and 806 ms for the first three rows, so the aim is **missed** on this machine.
 The cache makes the first command take 6.8 s in place of 3.4. Over half of what is left passes before the command runs, mostly in picocli. Its 171 classes are in Java 5's format, which no cache takes.
 
 ## Whose memory limit counts

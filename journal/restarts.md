@@ -7,7 +7,7 @@ Three did not: calls failed for 25 s.
 
 Unless it says otherwise, a figure is of three servers with 10 million copies, `-Xmx4200m` and two cores each, at 2,850 operations a second from one client on two more.
 **The machine was shared and busy.** The same build differed by half from one run to the next, and one series, in which the cores ran at half speed, showed nothing but that calls then fail for over 23 s.
-A failure is counted in the second in which its call began. No run whose check we read had a wrong answer. `bench/measure restarts` is the same scene with 15 million copies.
+A failure is counted in the second in which its call began. No checked answer was wrong. `bench/measure restarts` is the same scene with 15 million copies.
 
 ## Loading
 
@@ -39,15 +39,17 @@ Reading and copying 5.5 GB once would take about 2. So loading is still ten time
 | And each server begins with another third of the ground | 1 | 41,000, on a slower machine | 21 | 22 |
 | And the wait starts with the first reply, with two tries a second and not four | 3 | 7,200; 8,300; 13,900 | 8; 8; 10 | 16; 9; 20 |
 | And late writes are refused | 3 | 9,700; 15,000; 8,000 | 9; 9; 8 | 13; 19; 19 |
+| The same later, on a slower machine; the second is the final code | 2 | 34,000; 30,000 | 15; not read | 16; 15 |
 
-The first three rows include 5,500 calls from the two seconds without servers.
+The first three rows and the last include 5,500 calls from two seconds without servers. In the others the servers were away for one. In the last row a start without calls took 15 to 19 s,
+against 12 in the two before it. So **the target of 10 s is missed**, though nearly all failures end by then when the machine is at its best.
 
 - **It was a congestion collapse.** Thousands of waiting searches went round the replicas, on code that was not yet compiled. Loading took 21 s in place of 15, elections took 5, and servers refused searches as overload.
   Now every reply says that its server is loading (`Warmth`). Such a range is not out, for gets and writes too, and two reads a second try it. This replaced a list of ranges that each tick had made.
 - **A search needs one replica,** yet all three loaded the same ranges in the same order. Server and client now agree on who is first by the range's id. In the simulator all ground is somewhere before two thirds of the replicas are loaded.
   Its gain by itself on real processes is **not shown**: its one run was the fourth row.
 - **Waiting made writes worse.** They were sent with a second left, and 3,700 a restart ended in doubt, where 1,000 had. A write that has used half of its time is now refused, which gave 1,100.
-- **The last failures,** up to 60 a second, were mostly searches that a server shed as a crowd's, since its cold loop was late with its peers' messages. It no longer sheds while it loads, nor for 8 s after. That came after these runs.
+- **The last failures,** up to 60 a second, were mostly searches that a server shed as a crowd's, since its cold loop was late with its peers' messages. It no longer sheds while it loads, nor for 8 s after. Only the very last run had that.
 
 In the first 14 s the compilers took 8.0 s of 26, the loaders 8.9 and the loop 4.7. So we tried to give the loop more:
 
@@ -72,6 +74,7 @@ It is spared only while two other replicas are fit. Otherwise a rolling restart 
 | Before | 5.9 | 6.9 | 28 |
 | Cold servers avoided | 3.6 | 6.8 | 22 |
 | And the next row of changes above | 4.5 | 7.8 | 20 |
+| The last two runs | 11.8; 7.7 | 10.8; 11.3 | 26; 27 |
 
 No call failed in any. **These runs show no gain in p99.** Hedges had already hidden the cold server, and what is left is the survivors' tail.
 
@@ -84,5 +87,7 @@ With two replicas left, a read needs both: one searches, and the other is its wi
 | The first time | 11.2 | 28.3 | 2.6 |
 | The second time | 8.9 | 15.1 | 0.4 |
 | With `threads=2`: the first; the second | 7.6; 20.0 | 12.9; 8.2 | |
+
+In five runs without the profiler, a first freeze gave 9.1 times the calm p99 before these changes, and 3.1, 3.0, 1.4 and 2.6 times after.
 
 So a first failure costs twice what a later one does, since it takes paths that the compiler had left out, as [found before](tail-through-failures.md#what-is-left). Nothing was changed for this.
