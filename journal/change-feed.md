@@ -112,7 +112,7 @@ A span's number is the hash of its end less that of its start, so the numbers of
 
 ## For watches, fences and connectors
 
-These are not built. The records and requests have what they need.
+This was the plan. [Watches](watches.md) and the [Kafka source](kafka.md) say what became of it.
 
 - **A put that replaces a row leaves a second record,** `DEPART`, at the old key. It has the old position and fields, the new version, and the destination. `HistoryRequest.departures` asks for those. A `PUT` names the old cell, and deletes have the old row.
 - **A watch** can start as a snapshot of its area does, and then apply records to a table of members. A `PUT` that matches is an enter or an update, and one of a member that does not match is a leave. A member's `DEPART` is a leave unless a `PUT` of that
