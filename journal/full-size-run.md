@@ -65,3 +65,25 @@ Two runs gave the load machines 10 or 12 s to start, and those that were late re
 ## The second 24 machines
 
 The question: does the stadium settle now that a crowd whose steps wait counts as busy, and a server that shares its cores with its own work no longer steps aside? The causes were inferred from logs, and the models had misled before.
+
+It did not. At b7ce90e2, 893,000 calls failed, 22,000 of them searches. These hosts took 14% of the servers' time on average, and 40 to 48% from one of the crowd's three, so the two runs do not compare. The import took 480 s.
+The planner now gave orders, but chose stragglers as takers: without leads they looked the idlest. Each such move was given up after 5 s and ordered again. And overload fed itself, since a server that was behind paid more for each write.
+
+## The third 24 machines
+
+The same question, with both of those mended. It is asked once more at this size because a minute on 400 machines costs as much as a whole run here.
+
+Nearly. At 81d4e827 the cluster took the whole crowd, and **18,020 calls still failed**, 5,324 of them searches. All but a few hundred fell in seconds 44 to 64, while one machine was 96% busy and its pieces were slow to leave. The hosts took 8% on average, and 55% from one server.
+Afterwards a search of 1 km asked 21 servers at p99, witnesses included: servers this small cannot carry the crowd among seven.
+
+| | Query p50 / p99, ms | At the stadium, p99 | Write p50 / p99, ms |
+|---|---|---|---|
+| Seconds 60 to 85, at the crowd's height | 5.6 / 36 | 67 | 268 / 1,710 |
+| Calm, a minute later, with 13% taken by the hosts | 5.2 / 27 | | 42 / 188 |
+
+A JVM used 0.55 cores in calm, which is 580 µs an operation. The import took 300 s. The restart of all was no better: 1.28 million calls failed, some still after 75 s, and servers were ready after 46 to 92 s. Their processors were
+saturated throughout, and hardly waited for the disk.
+
+## 400 machines
+
+The stadium does not yet hold on 24, so it comes last in the run, where it cannot spoil the other events. We went ahead because questions 4 to 6 do not depend on it.
