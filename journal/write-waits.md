@@ -105,7 +105,7 @@ Unlike the figures above, these are of whole builds in the peak mix, on 32 idle 
 | e62c8004 | 0.40 / 2.24 | **52 / 118** | **115** | **56** |
 | The same, with the ground always waiting for its pulse | 0.37 / 1.71 | 46 / 102 | 112 | 56 |
 
-**Writes are slower and CPU is higher than in 0.4.0 at this load.** The cause is not isolated. **Skipping the ground's pulse shows no gain on 32 cores**: the run that waited was a little better for writes and for queries, against our expectation.
+**Writes are slower and CPU is higher than in 0.4.0 at this load.** The causes were [found later](background-apply.md), and the skipping of the pulse was then removed. **Skipping the ground's pulse shows no gain on 32 cores**: the run that waited was a little better for writes and for queries, against our expectation.
 
 Three alternating runs with a5ffa74f gave no ratio, since the host withheld 416 to 1,130 s in all but the new build's last. At 108,000, write p50 was 2,605, 92 and 60 ms for 0.4.0, and 561, 643 and 47 for the new build.
 That last run had 160 / 346 ms at 180,000, and 778 / 3,064 at 240,000, where the disturbed 0.4.0 just before it had 143 / 537 and 236 / 672.

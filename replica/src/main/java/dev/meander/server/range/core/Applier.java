@@ -136,7 +136,7 @@ final class Applier {
             return;
         }
         Command next = memory.isImporting() ? commandAt(applied + 1) : Command.getDefaultInstance();
-        // A read makes room for itself, and could evict the rows of a range that already has its job.
+        // A read makes room for itself, for which the loop would have to finish the other jobs.
         if (replica.state().importsWithoutReading(next) && memory.prepare(replica, next, nowNanos)) {
             task = parallelApply.add(new Writes(next, true, nowNanos), true);
         }
