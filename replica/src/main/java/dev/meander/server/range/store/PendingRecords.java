@@ -25,8 +25,8 @@ final class PendingRecords {
     /** These records have ids from here down, below the negated id of any range. */
     private static final long FIRST_ID = -(1L << 53);
 
-    /** Writing this much again costs about what a record does. */
-    private static final int LARGE_BYTES = 512;
+    /** For changes of about 1 KB, the further records cost as much as the copies that they saved. */
+    private static final int LARGE_BYTES = 8 << 10;
 
     /**
      * What the last checkpoint of one range left.

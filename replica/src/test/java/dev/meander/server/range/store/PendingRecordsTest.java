@@ -37,7 +37,7 @@ class PendingRecordsTest {
     void aLargeChangeIsWrittenOnlyOnce() {
         Change change = Change.newBuilder()
                 .setVersion(7)
-                .setValue(ByteString.copyFrom(new byte[1000]))
+                .setValue(ByteString.copyFrom(new byte[10_000]))
                 .build();
 
         assertThat(checkpoint(change)).isEmpty();
