@@ -20,8 +20,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Real query threads beside a real loop, which the simulator cannot interleave. A fixed fleet gathers in one corner of a
@@ -40,10 +41,13 @@ class QueryThreadsStressTest {
     private final AtomicBoolean going = new AtomicBoolean(true);
     private volatile int corner;
 
-    @Test
+    /** With 1, other threads apply the writes beside the loop. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1"})
     @Timeout(600)
-    void everySearchFindsTheWholeFleetWhileRangesChange() throws Exception {
-        Map<String, String> settings = Map.of("threads", "4", "range.max-items", "200", "merge.after-ms", "100");
+    void everySearchFindsTheWholeFleetWhileRangesChange(String shareBytes) throws Exception {
+        Map<String, String> settings = Map.of(
+                "threads", "4", "apply.share-bytes", shareBytes, "range.max-items", "200", "merge.after-ms", "100");
         try (Rig rig = new Rig(3, settings);
                 ExecutorService pool = Executors.newCachedThreadPool()) {
             move(rig.client, 0, FLEET, new SplittableRandom(0));
