@@ -44,7 +44,7 @@ The real machines added five faults of the planner. Each of the first two would 
 | Groups, and rests that pieces inherit | 102, `light` | 386, with a tenth more of each tunnel free | 0 |
 | The same | 400, `light`, to second 14 or 16 | 220,000 | 107,000: **not enough** |
 | Steps wait out a handover | 102, `light sparse` | not run | 86,000 |
-| Fewer pings | The same | 86,000 | 249,000, beginning 3 s later: **no gain by itself** |
+| Fewer pings | The same | 86,000 by second 19 | 249,000 by second 22, beginning 3 s later: **no gain by itself** |
 | Entries three times in a rest, at homes too, with the last two | 400, `light` | 107,000 | 0, on three servers, with searches there at 5.1 ms |
 | The same | 24 | Tunnels 61% full | 57%. Query p99 stayed at 4.2 ms. |
 | Waiting counts as busy; room to double; lead orders do not unsettle | 24, `half-core light` | 208,000 | 69,000 |
@@ -65,7 +65,8 @@ At 76cad38e, and for 400 servers at b8714d75. Times are p99 in ms, over the whol
 |---|---|---|---|---|---|
 | 102 | 0 | 3.4 to 3.8 | **10.9** | 5 | 2 |
 | 400, `light` | 0 | 5.7 to 4.0; links were still opening in calm | **104**; 7 once moved | 5 | 4 |
-| 24, `light point`, built in 100 s | 0 | 3.6 to 4.2 | 4.3 | 2 | **23** |
+| 24, `light point`, built in 100 s | 0 | 3.6 to 4.2 | 4.3 | 2 | **23**, of calm ground |
+| 24, `half-core light`, built in 100 s | 0 | 3.6 to 4.1 | **8.7** | **8** | -13 |
 | 24, `half-core light point` | 0 | 3.6 to **4.4** | **7.6** | 4 | -3 |
 | 24, `half-core light`, at b8714d75 with all machines taken as small | 0 | 3.6 to **5.1** | **13** | **11** | 9 |
 | 102, `half-core light sparse`, stopped 19 s after the height | **26** | | up to 234 in a second | on 18 servers | still moving |
