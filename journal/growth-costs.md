@@ -32,7 +32,7 @@ end in doubt for the first seconds, where a quiet link would have had it refused
 | Links that it uses | 18 | 30 |
 | Servers that a restart disturbs, for two restarts | 8 | 10 |
 
-A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. It first scaled the restarted server too, and then passed or failed by which two it drew. The margin is thin all the same: the mean server has 7.25 peers among 24 and 8.86 among 400, which is 19.5% more with itself and 22% without. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
+A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. The margin is thin. A restart disturbs exactly the server and its peers, and the mean server has 7.25 peers among 24 and 8.86 among 400, which is 19.5% more with itself and 22% without. The result also depends on the two servers that are drawn: 17.6% if both have ten peers, and 22.2% if both have seven. Scaling only the peers takes that chance out, but is looser by 0.4% on average, and was taken back. The planner's score does not count peers. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
 
 ## 400 servers and 37,000 ranges
 

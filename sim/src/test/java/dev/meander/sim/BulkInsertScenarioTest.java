@@ -31,12 +31,9 @@ import dev.meander.wire.InsertRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -45,7 +42,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BulkInsertScenarioTest {
     private static final int ROUNDS = 50;
     private static final int NEW_PER_ROUND = 16;
-    private static final List<Long> INSERTED_BY_RUN = new CopyOnWriteArrayList<>();
     private static final List<Fault> FAULTS = List.of(
             Fault.KILL,
             Fault.POWER_LOSS,
@@ -82,10 +78,6 @@ class BulkInsertScenarioTest {
                 SECONDS);
         Nemesis nemesis = new Nemesis(stage.cluster, meddler, List.of(stage.town), 6 * SECONDS);
         List<SimClient> importers = new ArrayList<>(List.of(importer(stage), importer(stage)));
-        // The servers' counters begin anew after a blackout.
-        AtomicLong inserted = new AtomicLong();
-        stage.cluster.network.tap((_, _, message) ->
-                inserted.addAndGet(message.getInsertReply().getReceipt().getCount()));
         meddler.start();
         for (int round = 0; round < ROUNDS; round++) {
             int first = round * NEW_PER_ROUND;
@@ -115,16 +107,7 @@ class BulkInsertScenarioTest {
         }
         meddler.stop();
         nemesis.repairAll();
-        stage.finish();
-        INSERTED_BY_RUN.add(inserted.get());
-    }
-
-    /** A run may begin with an outage that outlasts its importers. */
-    @AfterAll
-    static void nearlyEveryRunHasInsertedItemsPacked() {
-        assertThat(INSERTED_BY_RUN)
-                .filteredOn(items -> items == 0)
-                .hasSizeLessThanOrEqualTo(INSERTED_BY_RUN.size() / 15);
+        assertThat(stage.finish().get("items_inserted_in_bulk")).isPositive();
     }
 
     static LongStream seeds() {

@@ -182,13 +182,12 @@ class ScaleTest {
             cluster.await("it to catch up", 30, () -> machine.host().hasCaughtUp());
             cluster.world.runFor(SECONDS);
             stop.run();
-            int itself = disturbed.remove(machine.computer) ? 1 : 0;
-            // The others are scaled to the mean server, since the few that are restarted may have more peers or fewer.
+            // Scaled to the mean server, since the few that are restarted may have more peers or fewer.
             double meanPeers =
                     cluster.machines.stream().mapToInt(Costs::peers).average().orElseThrow();
             costs.merge(
                     "servers disturbed by a restart",
-                    (itself + disturbed.size() * meanPeers / peers(machine)) / RESTARTS,
+                    disturbed.size() * meanPeers / peers(machine) / RESTARTS,
                     Double::sum);
         }
 
