@@ -8,8 +8,10 @@ import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.cluster.LostDisks;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.List;
@@ -58,6 +60,35 @@ class FullRecorderScenarioTest {
 
         assertThatQueriesOutlastAWrite();
         assertThat(recorder.host().confirmed()).isFalse();
+    }
+
+    /** The control range has lost one replica with the zone and one with the empty disk, so it cannot list the old disk again. */
+    @Test
+    void aVolumeThatIsMountedLateCountsForTheQuorum() {
+        placeRanges();
+        List<Machine> all = stage.cluster.machines;
+        Machine recorder = all.get(3);
+        stage.place(Stage.key(bike(0), PLACE), all.subList(1, 4));
+        recorder.stop(true);
+        DiskImage volume = recorder.drive.image;
+        recorder.drive.image = new DiskImage();
+        recorder.start();
+        stage.world.runFor(5 * SECONDS);
+        stage.place(Key.CONTROL, all.subList(3, 6));
+        loseAZone();
+        recorder.stop(true);
+        recorder.drive.image = volume;
+        recorder.start();
+        stage.world.runFor(20 * SECONDS);
+
+        assertThat(recorder.host().confirmed()).isTrue();
+        KnownIssue.shows(
+                "has stopped taking writes",
+                () -> assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error())
+                        .isNull());
+        stage.cluster.network.setCensor(message -> message);
+        LostDisks.recoverIfNeeded(stage.cluster);
+        stage.put(bike(0), PLACE);
     }
 
     private void assertThatQueriesOutlastAWrite() {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the operator when disks that are truly lost keep a cluster from healing, and on no other account. */
 public final class LostDisks {
@@ -82,29 +84,37 @@ public final class LostDisks {
     }
 
     /**
-     * With half of a larger cluster's holders lost, a range needs all its voters, and to be the control range or to lack one
-     * zone alone. If that zone is one of three or more, the voters that are left suffice, unless one of them is in it.
+     * With half of a larger cluster's holders lost, the control range needs all its voters. Any other needs the loss to be
+     * within one zone of three or more, and all its voters if one of those that are left is in that zone.
      */
     private static boolean lacksQuorum(SimCluster cluster, RangeDescriptor range, Set<Long> usable) {
+        ClusterMap roster = new ClusterMap(0);
+        cluster.running().forEach(machine -> machine.host().map().servers().forEach(roster::learn));
         Set<Long> holders = cluster.everKnown().routes(Span.ALL).stream()
                 .flatMap(route -> voters(route.range()).stream())
+                .filter(node -> !isReplaced(roster.server(node)))
                 .collect(toSet());
         long left = holders.stream().filter(usable::contains).count();
         boolean whole = usable.containsAll(voters(range));
-        Set<String> zonesLost = zones(cluster, Sets.difference(holders, usable));
-        boolean spared = zones(cluster, holders).size() > 2
-                && Collections.disjoint(zonesLost, zones(cluster, Sets.intersection(voters(range), usable)));
+        Set<String> zonesLost = zones(roster, Sets.difference(holders, usable));
+        boolean oneZoneLost = zonesLost.size() == 1 && zones(roster, holders).size() > 2;
+        boolean spared = Collections.disjoint(zonesLost, zones(roster, Sets.intersection(voters(range), usable)));
         return holders.size() > Math.max(MembershipLease.SMALL_CLUSTER, 2 * left - 1)
                 && !(whole && RangeKind.of(range) == RangeKind.CONTROL)
-                && !(zonesLost.size() == 1 && (whole || spared));
+                && !(oneZoneLost && (whole || spared));
+    }
+
+    /** Its successor counts in its place, even once it is back, until the control range lists it again. */
+    private static boolean isReplaced(@Nullable Server server) {
+        return server != null && server.getState() == Server.State.REPLACED;
     }
 
     private static Set<Long> voters(RangeDescriptor range) {
         return range.getMembers().getVotersList().stream().map(Ids::nodeOf).collect(toSet());
     }
 
-    private static Set<String> zones(SimCluster cluster, Set<Long> nodes) {
-        return cluster.everKnown().servers().stream()
+    private static Set<String> zones(ClusterMap roster, Set<Long> nodes) {
+        return roster.servers().stream()
                 .filter(server -> nodes.contains(server.getId()))
                 .map(Server::getZone)
                 .collect(toSet());
