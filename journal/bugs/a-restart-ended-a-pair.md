@@ -11,7 +11,7 @@ By argument, no acknowledged write could go this way: it takes two entries, and 
 **First fix.** Recorders marked such a pair as unsettled until B had sighted A again. If A had led, only a recorder with the reports of both could set the mark. A review scripted that: one recorder has no link to A,
 and the restarted B reaches only that one. The item was back again.
 
-**Fix.** A restart now changes nothing. Until B has sighted A again, its reports say nothing of A, and each recorder answers with what B had said before. So a recorder that knows too little keeps the pair in force, where the mark's
+**Fix.** A restart now changes nothing. Until B has sighted A again, its reports end no pair with A, and each recorder also answers with what B had said before. So a recorder that knows too little keeps the pair in force, where the mark's
 absence had ended it. This also keeps a higher count of A's syncs, which the restarted B's report used to replace.
 We did not simply keep the pair in force, since B would then wait for a dead A at each of its later starts.
 

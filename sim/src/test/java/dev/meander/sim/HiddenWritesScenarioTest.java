@@ -24,6 +24,8 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -220,6 +222,54 @@ class HiddenWritesScenarioTest {
         saved.clear();
         write(3 * SECONDS);
         assertWaitsOn(copy, heal);
+    }
+
+    /** Both disks go back to the moment of the cut, so the recorder has forgotten the report, and nobody can prove it old. */
+    @Test
+    void theOnlyRecorderMayBeAnOldCopyToo() {
+        beginOnOneSetOfServers(5);
+        Machine recorder = stage.cluster.machines.stream()
+                .filter(machine -> !List.of(restored, partner, third).contains(machine))
+                .findFirst()
+                .orElseThrow();
+        Runnable heal = cutOff(List.of(restored, partner, recorder));
+        DiskImage copy = restored.drive.image.copy();
+        DiskImage copyOfRecorder = recorder.drive.image.copy();
+        write(5 * SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        recorder.stop(true);
+        recorder.restore(copyOfRecorder);
+        setBack(copy, heal);
+        List.of(restored, recorder).forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        KnownIssue.shows("could not find the following", () -> assertNoAnswerLacks(owed));
+    }
+
+    private void assertNoAnswerLacks(List<String> owed) {
+        Result search = stage.client.readNow(SEARCH);
+        if (search.error() == null) {
+            assertThat(idsIn(search)).containsAll(owed);
+        }
+    }
+
+    /** The disks are sound. The sample was late once, so the servers outside it have a report that is not renewed. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 7, 12})
+    void aLossOfPowerAfterALateReportNeedsNoOperator(long seconds) {
+        beginOnOneSetOfServers(24);
+        censor(message -> message.getControl().hasOrders() || message.getPeer().getPairReportHeard() != 0);
+        zoneOf(third).forEach(machine -> machine.stop(true));
+        write(4 * SECONDS);
+        censor(message -> message.getControl().hasOrders());
+        write(seconds * SECONDS);
+        List<Machine> rest = stage.cluster.running();
+        rest.forEach(machine -> machine.stop(true));
+        rest.stream().filter(machine -> machine != partner).forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        assertThat(restored.host().confirmed()).isTrue();
     }
 
     /** Four holders report no pairs. The fifth is on the copy's list, and gets its first replica after the two have died. */
@@ -428,6 +478,37 @@ class HiddenWritesScenarioTest {
                 .as("the item that was gone")
                 .isEmpty();
         assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    /** The pair outlasts the others' power, so only the count that the partner has saved tells of its last writes. */
+    @Test
+    void aRestartedPartnersSavedCountProvesTheCopyOld() {
+        beginOnOneSetOfServers(12);
+        third.stop(true);
+        write(8 * SECONDS);
+        List<Machine> others = stage.cluster.running().stream()
+                .filter(machine -> machine != restored && machine != partner)
+                .toList();
+        others.forEach(machine -> machine.stop(true));
+        DiskImage copy = restored.drive.image.copy();
+        saved.clear();
+        write(SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        setBack(copy, () -> {});
+        stage.cluster.await("the last calls", 60, () -> stage.client.running() == 0);
+        others.forEach(Machine::start);
+        partner.start();
+        stage.cluster.await("the partner", 20, () -> partner.host().confirmed());
+        world.runFor(2 * SECONDS);
+        partner.stop(true);
+        restored.start();
+        world.runFor(10 * SECONDS);
+        third.start();
+        world.runFor(20 * SECONDS);
+
+        assertNoAnswerLacks(owed);
+        assertThat(restored.host().diskState().getVerdict()).isEqualTo(DiskState.Verdict.OUTDATED);
     }
 
     private boolean isShownGone(Name name) {

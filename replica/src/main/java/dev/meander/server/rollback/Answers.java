@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * What the whole cluster has told a starting server, none of it proof against its disk. It decides whether a write that
@@ -22,7 +23,7 @@ import java.util.function.LongPredicate;
  */
 final class Answers {
     /** A recorder whose copy is more renewals behind than this had lost touch with the sender well before the end. */
-    private static final int RECENT_REPORTS = 8;
+    static final int RECENT_REPORTS = 8;
 
     private final long self;
     private final Map<Long, Testimony> testimonies;
@@ -34,17 +35,25 @@ final class Answers {
         this.testimonies = testimonies;
         this.reports = testimonies.values().stream()
                 .flatMap(testimony -> testimony.getPairReportsList().stream())
+                .flatMap(report ->
+                        report.getNode() == self ? Stream.of(report) : PairRecords.lastSighting(report, self).stream())
                 .collect(groupingBy(PairReport::getNode));
     }
 
-    /** The highest count of this disk's syncs in any report that the testimony has. */
+    /** The highest count of this disk's syncs in any report that the testimony has. One that was read from a disk is proof too. */
     static long reportedSyncs(long self, Testimony testimony) {
         return testimony.getPairReportsList().stream()
                 .mapToLong(report -> report.getNode() == self
                         ? report.getSyncs()
-                        : peerOf(report, self).map(PairReport.Peer::getSyncs).orElse(0L))
+                        : peerOf(report, self).map(Answers::highestSyncs).orElse(0L))
                 .max()
                 .orElse(0);
+    }
+
+    private static long highestSyncs(PairReport.Peer peer) {
+        return peer.getLastSighted().getPeersList().stream()
+                .mapToLong(PairReport.Peer::getSyncs)
+                .reduce(peer.getSyncs(), Math::max);
     }
 
     /**

@@ -78,12 +78,14 @@ final class PairRecords {
     }
 
     /** The last report whose sender had sighted the node, with that peer alone. It is this one, or one that this replaced. */
-    private static Optional<PairReport> lastSighting(PairReport report, long node) {
+    static Optional<PairReport> lastSighting(PairReport report, long node) {
         return Answers.peerOf(report, node)
                 .filter(peer -> isFirstHand(peer) || peer.hasLastSighted())
-                .map(peer -> isFirstHand(peer)
-                        ? report.toBuilder().clearPeers().addPeers(peer).build()
-                        : peer.getLastSighted());
+                .map(peer -> isFirstHand(peer) ? withOnly(report, peer) : peer.getLastSighted());
+    }
+
+    private static PairReport withOnly(PairReport report, PairReport.Peer peer) {
+        return report.toBuilder().clearPeers().addPeers(peer).build();
     }
 
     private static boolean isFirstHand(PairReport.PeerOrBuilder peer) {
@@ -135,11 +137,13 @@ final class PairRecords {
         return !outlived.isEmpty();
     }
 
-    /** The node's own report, and what each other server last said of it after sighting it. */
+    /** The node's own report, and what each other report says of it. */
     List<PairReport> about(long node) {
         return bySender.values().stream()
                 .map(this::asOfNow)
-                .flatMap(report -> report.getNode() == node ? Stream.of(report) : lastSighting(report, node).stream())
+                .flatMap(report -> report.getNode() == node
+                        ? Stream.of(report)
+                        : Answers.peerOf(report, node).map(peer -> withOnly(report, peer)).stream())
                 .toList();
     }
 

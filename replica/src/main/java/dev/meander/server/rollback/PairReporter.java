@@ -126,22 +126,25 @@ final class PairReporter {
     private void renew() {
         ClusterQuorum sample = owner.recorders().sample();
         if (sample.isMetBy(node -> has(node, report.getSerial()))) {
-            describe();
+            // The others will outlive their copies, which must then not pass for recent.
+            boolean leavesSome = Sets.difference(acknowledged.keySet(), sample.members()).stream()
+                    .anyMatch(node -> has(node, report.getSerial()));
+            describe(leavesSome ? Answers.RECENT_REPORTS : 0);
             send(sample.members());
         } else {
             report();
         }
     }
 
-    private void describe() {
+    private void describe(int skippedSerials) {
         report = owner.describe(partners.keySet())
-                .setSerial(report.getSerial() + 1)
+                .setSerial(report.getSerial() + skippedSerials + 1)
                 .build();
         reportedTick = ticks;
     }
 
     private void report() {
-        describe();
+        describe(0);
         Recorders recorders = owner.recorders();
         boolean overdue = partners.values().stream()
                 .anyMatch(partner -> partner.serial > recordedSerial && ticks - partner.addedTick >= BEAT_TICKS);

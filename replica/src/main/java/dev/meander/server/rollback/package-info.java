@@ -65,8 +65,8 @@
  * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
  * log, and no leader is elected without the entry.
  *
- * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports say nothing of
- * that voter, and recorders answer with what it had said before.
+ * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports end no pair with
+ * that voter: recorders keep what it had said before, and that stands. The count that it had saved is still proof.
  *
  * <p>A voter counts as having an entry once it has received it, which may be before its sync. So in this server's own
  * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server,

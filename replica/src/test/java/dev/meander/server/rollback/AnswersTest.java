@@ -58,9 +58,9 @@ class AnswersTest {
     void aPairIsOpenUntilALaterReportDropsIt() {
         hold(5, pair(3).setOutlived(true));
         assertThat(showOpenPair()).isTrue();
-        hold(6, pair(2).setPeers(0, PairReport.Peer.newBuilder().setNode(SELF)));
+        hold(6, pair(2).setPeers(0, PairReport.Peer.newBuilder().setNode(SELF).setSighted(true)));
         assertThat(showOpenPair()).isTrue();
-        hold(7, pair(4).setPeers(0, PairReport.Peer.newBuilder().setNode(SELF)));
+        hold(7, pair(4).setPeers(0, PairReport.Peer.newBuilder().setNode(SELF).setSighted(true)));
         assertThat(showOpenPair()).isFalse();
     }
 
