@@ -9,9 +9,12 @@ import com.google.common.collect.Multiset;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.server.Node;
 import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -28,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,8 +115,8 @@ class ColdStartScenarioTest {
             searchFor(stage, 3);
             theirs = others.stream().mapToLong(ColdStartScenarioTest::searches).sum() - theirs;
             own = searches(machine) - own;
-            // Its share depends on how near it is.
-            assertThat(own).isGreaterThan(30);
+            // Its share of the real searches depends on how near it is.
+            assertThat(own).isBetween(warm ? 30L : 50L, 150L);
             assertThat(warm ? own + theirs : theirs).isBetween(300L, 310L);
             stage.world.runFor(20 * SECONDS);
         }
@@ -183,6 +188,43 @@ class ColdStartScenarioTest {
                             MeanderException.class,
                             error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
         }
+    }
+
+    @Test
+    void aLoadingServerLeavesNoWriteToDeadGroundInDoubt() {
+        Stage stage = new Stage(1, 6, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        List<Machine> homes = stage.cluster.machines.subList(0, 3);
+        List<Machine> ground = stage.cluster.machines.subList(3, 6);
+        Key home = Stage.bike(0).stored().homeKey();
+        stage.place(home, homes);
+        stage.place(Stage.key(Stage.bike(0), PLACE), ground);
+        ground.subList(0, 2).forEach(machine -> machine.stop(false));
+        stage.world.runFor(6 * SECONDS);
+        Machine loading = homes.getLast();
+        loading.stop(false);
+        loading.drive.readNanos = 60 * SECONDS;
+        loading.start();
+        stage.world.runFor(6 * SECONDS);
+        stage.client.onFailure(_ -> {});
+
+        List<Outcome> outcomes = new ArrayList<>();
+        Span span = Wire.span(stage.cluster.rangeOf(home));
+        List<Name> names = Stream.iterate(0, i -> i + 1)
+                .map(Stage::bike)
+                .filter(name -> span.contains(name.stored().homeKey()))
+                .limit(40)
+                .toList();
+        for (Name name : names) {
+            stage.client.write(List.of(Edit.put(name, PLACE)), outcomes::addAll);
+            stage.world.runFor(70 * MILLIS);
+        }
+        stage.cluster.await("the outcomes", 11, () -> outcomes.size() == 40);
+
+        assertThat(loading.node().isLoading()).isTrue();
+        assertThat(outcomes)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.error()).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE));
     }
 
     private static void searchFor(Stage stage, int seconds) {

@@ -89,6 +89,11 @@ final class Lanes {
         return peer != null && peer.isFresh(now) && !lane.leaderless && cluster.reachesMajority(route);
     }
 
+    /** For half of its time, so that its last attempt is answered before its deadline. */
+    boolean mayAwaitLoading(PendingWrite pending, long now) {
+        return pending.deadlineNanos - now >= timeoutNanos / 2;
+    }
+
     void drain(long now) {
         waiting.removeIf(lane -> drain(lane, now));
     }
@@ -166,7 +171,7 @@ final class Lanes {
                     owner.reconsider(pending);
                 } else if (peer.equals(pending.heldBy)) {
                     owner.delay(pending);
-                } else if (!pending.inDoubt && pending.deadlineNanos - now < timeoutNanos / 2 && peer.isLoading()) {
+                } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
                     // It would most likely end in doubt, and hold up those that have the time.
                     owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
                 } else if (!sender.offer(peer, pending)) {

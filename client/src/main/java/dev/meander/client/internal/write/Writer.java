@@ -218,7 +218,8 @@ public final class Writer implements Lanes.Owner {
             } else if (tour.missedLeader() && !pending.toured) {
                 pending.toured = true;
                 resend(pending);
-            } else if ((tour.isDisputed() || cluster.isLoading(route)) && !cluster.isHopeless(route)) {
+            } else if ((cluster.isLoading(route) ? lanes.mayAwaitLoading(pending, now) : tour.isDisputed())
+                    && !cluster.isHopeless(route)) {
                 // That server may have been cut off, while the others are only changing their leader.
                 resend(pending);
             } else {
