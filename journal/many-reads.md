@@ -10,7 +10,7 @@ A thousand gets took 90 to 300 ms in a trial on busy cores, where PostGIS took 1
 | Gather all gets of one pass of the client's loop | Would help Redis pipelines too. But unrelated callers would share timeouts and failures, and every plain get would pay for the gathering. Not built. |
 | One question to each home and one to each server of the ground, with single gets for whatever that leaves open | Chosen. |
 
-The batch has no logic of its own for moved items, cold homes, splits or ranges that are down. It gives those names to `Get`, and all that remain if it fails or stalls for an eighth of the timeout.
+The batch has no logic of its own for moved items, cold homes, splits or ranges that are down. It gives those names to `Get`, and all that remain if it fails. It first did so for a stall too, which [made overload worse](bugs/slow-batches-of-gets-became-a-flood.md).
 That is also what makes each read fail by itself. A home must say which names it has not answered, or a client with an old map would take them for missing.
 
 On a shared machine, with three servers and a gateway on eight cores, a million items and new random ids each time. Medians in ms:

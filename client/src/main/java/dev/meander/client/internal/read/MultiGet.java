@@ -1,9 +1,9 @@
 package dev.meander.client.internal.read;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.meander.client.Item;
+import dev.meander.client.MeanderException;
 import dev.meander.client.ReadResult;
 import dev.meander.client.internal.call.Operation;
 import dev.meander.client.internal.call.Scope;
@@ -14,11 +14,15 @@ import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
+import dev.meander.wire.Message;
 import dev.meander.wire.Place;
 import dev.meander.wire.WireItem;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,12 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets many items, with one question to each home and then one to each server of the ground. Whatever that leaves open is got
- * by a {@link Get} of its own: an item that has moved on, or all that remain once a range fails or is slow. So a range that is
- * out fails only its own items.
+ * by a {@link Get} of its own: an item that has moved on, or the rest of a batch that has failed. So a range that is out fails
+ * only its own items. A batch that is slow goes on, since single gets would be slower still.
  */
 public final class MultiGet extends Operation {
-    /** The share of the timeout for which the batches may make no progress. */
+    /** The share of the timeout for which items that have been placed wait for the replies of other homes. */
     private static final int STALL_DIVISOR = 8;
+
+    /** Single gets take none of the client's places for reads. */
+    private static final int MAX_SINGLE_GETS = 256;
 
     private static final ReadResult<Optional<Item>> OPEN = new ReadResult<>(null, null);
 
@@ -42,13 +49,16 @@ public final class MultiGet extends Operation {
     private final Consumer<List<ReadResult<Optional<Item>>>> onResults;
     private final Map<ItemName, ReadResult<Optional<Item>>> results = new LinkedHashMap<>();
     private final List<Scope> parts = new ArrayList<>();
-    private final Scope batches;
-    private final Fetch fetch;
+    /** Yet to be fetched. */
+    private final Map<ItemName, Place> placed = new LinkedHashMap<>();
+
+    /** Yet to be got singly. */
+    private final ArrayDeque<ItemName> leftOver = new ArrayDeque<>();
+
     private long stallNanos;
-
-    /** Those that are awaited, and one more until all have been sent. */
-    private int locates = 1;
-
+    private int locates;
+    private int singleGets;
+    private boolean advancing;
     private int open;
 
     public MultiGet(
@@ -57,11 +67,8 @@ public final class MultiGet extends Operation {
         this.names = names;
         this.values = values;
         this.onResults = onResults;
-        this.batches = scope.part(error -> getRestSingly());
-        this.fetch = new BatchFetch();
         names.forEach(name -> results.put(name, OPEN));
         open = results.size();
-        parts.add(batches);
         scope.onRelease(() -> parts.forEach(part -> part.end(() -> {})));
     }
 
@@ -72,28 +79,48 @@ public final class MultiGet extends Operation {
             if (home != null && cluster.feed.clusterVersion() >= Protocol.SINCE_0_5) {
                 byHome.computeIfAbsent(home.position(), position -> new ArrayList<>())
                         .add(name);
+            } else {
+                leftOver.add(name);
             }
         }
         byHome.values()
                 .forEach(all -> Lists.partition(all, RequestLimits.MAX_PLACES).forEach(this::locate));
-        countLocated();
         resume();
     }
 
     /** For names that these replies of their homes have placed since the call began. */
     void startFrom(List<LocateReply> replies) {
         replies.forEach(this::take);
-        countLocated();
         resume();
     }
 
     @Override
     protected void advance() {
-        if (cluster.loop.nanos() >= stallNanos) {
-            batches.end(this::getRestSingly);
-        } else {
-            wakeBy(stallNanos);
+        // A part may end as it starts, and thousands of them must not recurse.
+        if (advancing) {
+            return;
         }
+        advancing = true;
+        if (!placed.isEmpty() && locates > 0 && cluster.loop.nanos() < stallNanos) {
+            wakeBy(stallNanos);
+        } else if (!placed.isEmpty()) {
+            fetchPlaced();
+        }
+        while (singleGets < MAX_SINGLE_GETS && !leftOver.isEmpty() && !hasEnded()) {
+            getSingly(leftOver.remove());
+        }
+        advancing = false;
+        if (open == 0 && !hasEnded()) {
+            end();
+            onResults.accept(
+                    names.stream().map(name -> results.getOrDefault(name, OPEN)).toList());
+        }
+    }
+
+    private Scope part(Consumer<MeanderException> onFailure) {
+        Scope part = scope.part(onFailure.andThen(error -> resume()));
+        parts.add(part);
+        return part;
     }
 
     private void locate(List<ItemName> some) {
@@ -103,10 +130,15 @@ public final class MultiGet extends Operation {
                 .addAllMoreNames(asked.subList(1, asked.size()))
                 .build();
         locates++;
-        new Locate(batches, some.get(0).homeKey(), request, reply -> {
+        Scope own = part(error -> {
+            locates--;
+            failed(some, error);
+        });
+        new Locate(own, some.get(0).homeKey(), request, reply -> {
+                    locates--;
                     Set<ItemName> mentioned = take(reply);
                     some.stream().filter(name -> !mentioned.contains(name)).forEach(name -> found(name, null));
-                    countLocated();
+                    own.end(this::resume);
                 })
                 .resume();
     }
@@ -114,7 +146,13 @@ public final class MultiGet extends Operation {
     /** Gives the names that the reply mentions. */
     private Set<ItemName> take(LocateReply reply) {
         Set<ItemName> mentioned = new HashSet<>();
-        reply.getUnansweredList().forEach(name -> mentioned.add(ItemName.of(name)));
+        stallNanos = cluster.loop.nanos() + options.timeout().toNanos() / STALL_DIVISOR;
+        for (ByteString unanswered : reply.getUnansweredList()) {
+            ItemName name = ItemName.of(unanswered);
+            if (results.containsKey(name) && mentioned.add(name)) {
+                leftOver.add(name);
+            }
+        }
         for (WireItem item : reply.getArrivingList()) {
             ItemName name = ItemName.of(item.getName());
             if (results.containsKey(name) && mentioned.add(name)) {
@@ -124,21 +162,26 @@ public final class MultiGet extends Operation {
         for (Place place : reply.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
             if (results.containsKey(name) && mentioned.add(name)) {
-                fetch.want(name, place);
+                placed.put(name, place);
             }
         }
         return mentioned;
     }
 
-    private void countLocated() {
-        putOffStall();
-        if (--locates == 0) {
-            fetch.resume();
-        }
+    private void fetchPlaced() {
+        Set<ItemName> rest = new LinkedHashSet<>(placed.keySet());
+        Fetch fetch = new BatchFetch(part(error -> failed(rest, error)), rest);
+        placed.forEach(fetch::want);
+        placed.clear();
+        fetch.resume();
     }
 
-    private void putOffStall() {
-        stallNanos = cluster.loop.nanos() + options.timeout().toNanos() / STALL_DIVISOR;
+    private void failed(Collection<ItemName> rest, MeanderException error) {
+        if (nanosLeft() > 0) {
+            leftOver.addAll(rest);
+        } else {
+            rest.forEach(name -> settle(name, new ReadResult<>(null, error)));
+        }
     }
 
     private void found(ItemName name, @Nullable WireItem item) {
@@ -157,48 +200,55 @@ public final class MultiGet extends Operation {
         }
     }
 
-    private void getRestSingly() {
-        end();
-        List<ItemName> rest = open == 0 || scope.hasEnded()
-                ? List.of()
-                : List.copyOf(Maps.filterValues(results, OPEN::equals).keySet());
-        for (ItemName name : rest) {
-            Consumer<ReadResult<Optional<Item>>> onResult = result -> {
-                settle(name, result);
-                finishIfDone();
-            };
-            Scope own = scope.part(error -> onResult.accept(new ReadResult<>(null, error)));
-            parts.add(own);
-            new Get(own, name, values, item -> own.end(() -> onResult.accept(new ReadResult<>(item, null)))).resume();
-        }
-        finishIfDone();
-    }
-
-    private void finishIfDone() {
-        if (open == 0 && !scope.hasEnded()) {
-            onResults.accept(
-                    names.stream().map(name -> results.getOrDefault(name, OPEN)).toList());
-        }
+    private void getSingly(ItemName name) {
+        singleGets++;
+        Consumer<ReadResult<Optional<Item>>> onResult = result -> {
+            singleGets--;
+            settle(name, result);
+        };
+        Scope own = part(error -> onResult.accept(new ReadResult<>(null, error)));
+        new Get(
+                        own,
+                        name,
+                        values,
+                        item -> own.end(() -> {
+                            onResult.accept(new ReadResult<>(item, null));
+                            resume();
+                        }))
+                .resume();
     }
 
     private final class BatchFetch extends Fetch {
-        BatchFetch() {
-            super(batches, new Trace());
+        private final Set<ItemName> rest;
+
+        BatchFetch(Scope own, Set<ItemName> rest) {
+            super(own, new Trace());
+            this.rest = rest;
         }
 
         @Override
         boolean settle(Want want, Fetched fetched) {
+            rest.remove(want.name);
             WireItem item = itemOf(want, fetched, true);
             if (item != null) {
                 found(want.name, item);
+            } else {
+                leftOver.add(want.name);
             }
             return true;
         }
 
         @Override
+        void replyDone(Message reply) {
+            // Items that have moved on need not wait for the rest, whose range may be out.
+            if (!rest.isEmpty()) {
+                MultiGet.this.resume();
+            }
+        }
+
+        @Override
         void settledOne() {
             // The whole call has one timeout.
-            putOffStall();
         }
 
         @Override
@@ -208,7 +258,7 @@ public final class MultiGet extends Operation {
 
         @Override
         void finished() {
-            batches.end(MultiGet.this::getRestSingly);
+            scope.end(MultiGet.this::resume);
         }
     }
 }
