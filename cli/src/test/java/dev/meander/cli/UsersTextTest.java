@@ -1,18 +1,10 @@
 package dev.meander.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
-import java.util.jar.Attributes;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,33 +59,9 @@ class UsersTextTest {
         assertThat(run.err()).contains("\\x1b[2J").doesNotContain("\033", "\007", "\nImported");
     }
 
-    /** Through the launcher, laid out as in a release. The layer is in the notation of the shell's printf. */
+    /** The layer is in the notation of the shell's printf. */
     private Run importInto(String layer, String locale) throws IOException, InterruptedException {
-        Files.copy(Path.of("../meander"), dir.resolve("meander"), StandardCopyOption.COPY_ATTRIBUTES);
-        Files.createSymbolicLink(
-                dir.resolve("conf"),
-                Path.of("../launch/src/main/resources/dev/meander/launch").toAbsolutePath());
-        Manifest manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes()
-                .put(
-                        Attributes.Name.CLASS_PATH,
-                        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                                .map(entry -> Path.of(entry).toUri().toString())
-                                .collect(Collectors.joining(" ")));
-        Path jar = Files.createDirectory(dir.resolve("lib")).resolve("all.jar");
-        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
         Files.writeString(dir.resolve("a.csv"), "id,lat,lon\na,1,2\n");
-
-        ProcessBuilder shell = new ProcessBuilder(
-                        "bash", "-c", locale + " ./meander import a.csv --print --layer \"$(printf '" + layer + "')\"")
-                .directory(dir.toFile());
-        shell.environment().keySet().removeIf(name -> name.startsWith("LC_") || name.startsWith("LANG"));
-        shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        shell.environment().put("MEANDER_OPTS", "-Xmx128m");
-        Process process = shell.start();
-        String out = new String(process.getInputStream().readAllBytes(), UTF_8);
-        String err = new String(process.getErrorStream().readAllBytes(), UTF_8);
-        return new Run(process.waitFor(), out, err);
+        return Launcher.run(dir, locale + " ./meander import a.csv --print --layer \"$(printf '" + layer + "')\"");
     }
 }

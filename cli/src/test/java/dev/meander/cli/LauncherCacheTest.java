@@ -1,0 +1,25 @@
+package dev.meander.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ahead-of-time cache must not change what a command does or says. */
+class LauncherCacheTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void theFirstReadSaysWhyJavaCannotStart() throws IOException, InterruptedException {
+        Launcher.run(dir, "MEANDER_OPTS=-Xmx1k ./meander get a").exits(Exit.FAILED, "Too small maximum heap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MEANDER_OPTS=-Xshare:auto", "touch classes.aot; JAVA_TOOL_OPTIONS=-Xshare:off"})
+    void flagsThatJavaRefusesBesideACacheLeaveItOut(String setting) throws IOException, InterruptedException {
+        Launcher.run(dir, setting + " ./meander get").exits(Exit.INVALID, "For more: meander");
+    }
+}
