@@ -12,4 +12,4 @@ Connect saves an offset with each record, but only the end of a page has a curso
 - **Slices are a setting of their own.** If they followed `tasks.max`, raising that would start new tasks without offsets, and leave a silent gap.
 - **No tombstones.** A drop does not name its items in the feed, so a compacted topic would be wrong after the first one anyway.
 
-The test starts a broker and a worker as processes, which also tries the plugin's folder. It kills the worker amid writes, and then the server. It takes 30 s on two cores. It does not try TLS, or an expired cursor.
+The test starts a broker and a worker as processes, which also tries the plugin's folder. It kills the worker amid writes, and then the server. It takes 30 s on two cores. It does not try TLS. `SourceTaskTest` tries an expired cursor.

@@ -37,7 +37,7 @@ final class ChangesCommand extends FollowCommand {
         Feed feed = feed().slice(slice).waitUpTo(follow ? WAIT : Duration.ZERO);
         try (MeanderClient client = cluster.connect()) {
             ChangePage page =
-                    client.changes(cursor != null ? feed.after(cursor) : snapshot ? feed.fromSnapshot() : feed);
+                    client.changes(cursor != null ? feed.after(cursor) : snapshot ? feed.beforeSnapshot() : feed);
             for (print(page); follow || page.more(); print(page)) {
                 page = next(client, feed.after(page.cursor()));
             }

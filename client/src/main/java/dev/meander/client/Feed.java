@@ -40,16 +40,23 @@ public final class Feed {
 
     private static final Pattern SLICE = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
 
+    /** Without a cursor. */
+    private enum Start {
+        NOW,
+        SNAPSHOT,
+        BEFORE_SNAPSHOT
+    }
+
     final FeedSpec spec;
     private final @Nullable String cursor;
-    private final boolean snapshot;
+    private final Start start;
     private final int limit;
     private final Duration wait;
 
-    private Feed(FeedSpec spec, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
+    private Feed(FeedSpec spec, @Nullable String cursor, Start start, int limit, Duration wait) {
         this.spec = spec;
         this.cursor = cursor;
-        this.snapshot = snapshot;
+        this.start = start;
         this.limit = limit;
         this.wait = wait;
     }
@@ -72,7 +79,7 @@ public final class Feed {
     }
 
     public static Feed ofAllLayers() {
-        return new Feed(new FeedSpec(List.of(), null, Span.HOMES), null, false, DEFAULT_LIMIT, Duration.ZERO);
+        return new Feed(new FeedSpec(List.of(), null, Span.HOMES), null, Start.NOW, DEFAULT_LIMIT, Duration.ZERO);
     }
 
     /** Only the puts to this circle, and the deletes in it. A move out of it is not among them, but a {@link Watch} gives it. */
@@ -101,12 +108,17 @@ public final class Feed {
 
     /** Goes on from a page's cursor. That of a feed without an area or a slice may be given to one with them. */
     public Feed after(String cursor) {
-        return new Feed(spec, requireNonNull(cursor), false, limit, wait);
+        return new Feed(spec, requireNonNull(cursor), Start.NOW, limit, wait);
     }
 
     /** In place of a cursor: begins with each item as a put. One that changes before its turn begins with that change. */
     public Feed fromSnapshot() {
-        return new Feed(spec, null, true, limit, wait);
+        return new Feed(spec, null, Start.SNAPSHOT, limit, wait);
+    }
+
+    /** Likewise, but its page has only the cursor at which the snapshot begins, to be saved before any item has an effect. */
+    public Feed beforeSnapshot() {
+        return new Feed(spec, null, Start.BEFORE_SNAPSHOT, limit, wait);
     }
 
     /** The most changes in a page. It also ends at 16 MiB. */
@@ -114,7 +126,7 @@ public final class Feed {
         if (limit < 1 || limit > MAX_LIMIT) {
             throw Checks.invalid("limit must be from 1 to " + MAX_LIMIT + ", not " + limit);
         }
-        return new Feed(spec, cursor, snapshot, limit, wait);
+        return new Feed(spec, cursor, start, limit, wait);
     }
 
     /** For how long a call waits if there is no change. The client's timeout does not count that time. */
@@ -122,11 +134,11 @@ public final class Feed {
         if (wait.isNegative() || wait.compareTo(MAX_WAIT) > 0) {
             throw Checks.invalid("a feed waits from 0 to " + MAX_WAIT.toSeconds() + " s");
         }
-        return new Feed(spec, cursor, snapshot, limit, wait);
+        return new Feed(spec, cursor, start, limit, wait);
     }
 
     BiConsumer<Scope, Consumer<ChangePage>> poll() {
-        return Poll.of(spec, cursor, snapshot, limit, wait);
+        return Poll.of(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
     }
 
     private Feed in(Area area) {
@@ -134,6 +146,6 @@ public final class Feed {
     }
 
     private Feed with(FeedSpec other) {
-        return new Feed(other, cursor, snapshot, limit, wait);
+        return new Feed(other, cursor, start, limit, wait);
     }
 }

@@ -2,6 +2,7 @@ package dev.meander.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
@@ -40,6 +41,9 @@ public final class MeanderSourceTask extends SourceTask {
     private @Nullable String cursor;
     private long heartbeatNanos = System.nanoTime();
 
+    /** No change is sent before Connect has saved one. After a crash the feed would begin anew, and never undo that change. */
+    private boolean hasOffset;
+
     @Override
     public String version() {
         return Protocol.RELEASE;
@@ -57,13 +61,11 @@ public final class MeanderSourceTask extends SourceTask {
         // It names neither the layers nor the number of slices, so that a change of those finds the old offset and
         // fails.
         partition = Map.of("slice", slice);
-        Map<String, Object> offset = context.offsetStorageReader().offset(partition);
         slices = config.getInt(SourceConfig.SLICES).toString();
-        if (offset != null && !slices.equals(offset.getOrDefault(SLICES, slices))) {
-            throw new ConnectException("the offsets are of " + offset.get(SLICES) + " slices; reset them to change "
-                    + SourceConfig.SLICES);
-        }
-        cursor = offset == null ? null : (String) offset.get(CURSOR);
+        // An added slice has no offset of its own to fail on.
+        savedCursor(Map.of("slice", "0"));
+        cursor = savedCursor(partition);
+        hasOffset = cursor != null;
         client = config.connect();
     }
 
@@ -93,13 +95,19 @@ public final class MeanderSourceTask extends SourceTask {
     }
 
     private ChangePage nextPage() throws InterruptedException {
+        if (!hasOffset) {
+            // It may also be an earlier task's, which was saved late.
+            String saved = savedCursor(partition);
+            hasOffset = saved != null;
+            cursor = hasOffset ? saved : cursor;
+        }
+        if (cursor != null && !hasOffset) {
+            Thread.sleep(WAIT.toMillis());
+            return new ChangePage(List.of(), cursor, true);
+        }
         try {
-            // A snapshot's first page is of one item, so that no record goes out without a cursor.
             return requireNonNull(client)
-                    .changes(
-                            cursor != null
-                                    ? feed.after(cursor)
-                                    : snapshot ? feed.fromSnapshot().limit(1) : feed);
+                    .changes(cursor != null ? feed.after(cursor) : snapshot ? feed.beforeSnapshot() : feed);
         } catch (MeanderException e) {
             if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED) {
                 throw new ConnectException(e.getMessage(), e);
@@ -107,6 +115,17 @@ public final class MeanderSourceTask extends SourceTask {
             Thread.sleep(WAIT.toMillis());
             throw new RetriableException(e.getMessage(), e);
         }
+    }
+
+    /** Throws if it is of another number of slices. */
+    @CanIgnoreReturnValue
+    private @Nullable String savedCursor(Map<String, String> slice) {
+        Map<String, Object> offset = context.offsetStorageReader().offset(slice);
+        if (offset != null && !slices.equals(offset.getOrDefault(SLICES, slices))) {
+            throw new ConnectException("the offsets are of " + offset.get(SLICES) + " slices; reset them to change "
+                    + SourceConfig.SLICES);
+        }
+        return offset == null ? null : (String) offset.get(CURSOR);
     }
 
     @Override

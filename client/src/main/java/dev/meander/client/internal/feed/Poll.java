@@ -66,12 +66,13 @@ public final class Poll {
     }
 
     private void open(boolean snapshot) {
+        Runnable begun = page.isFull() ? () -> finish(true) : this::resume;
         open(
                 scope,
                 feed,
                 position,
                 this::round,
-                snapshot ? () -> Snapshot.begin(scope, position, this::resume) : () -> finish(false));
+                snapshot ? () -> Snapshot.begin(scope, position, begun) : () -> finish(false));
     }
 
     /** Sets the position to now. The first round starts the recording, and the second has all ranges close a time after that. */
