@@ -15,17 +15,21 @@ import dev.meander.client.ItemChange.Op;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.reconfig.Barriers;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Following;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read;
+import dev.meander.sim.check.Watching;
 import dev.meander.sim.cluster.BarrierCommands;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -330,6 +334,30 @@ class FeedScenarioTest {
         stage.put(bike(0), PARIS);
 
         assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void andAWatchWhetherItIsReadingOrResumes() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Read.Question all =
+                new Read.Question(Read.Kind.SEARCH, Area.EVERYWHERE, List.of("bikes"), null, 0, false, true);
+        List<Watcher> watchers = Stream.generate(() -> new Watcher(
+                        stage.world, stage.cluster.history, List.of(stage.client), new Watching.Terms(all, List.of())))
+                .limit(3)
+                .toList();
+        watchers.forEach(watcher -> watcher.follow(true, 0));
+        stage.world.runFor(SECONDS);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0, () -> {});
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(SECONDS);
+        assertThat(watchers)
+                .allSatisfy(watcher -> assertThat(watcher.given.events).hasSize(1));
+        watchers.getFirst().stop();
+
+        restore(stage, copies);
+
+        assertThat(watchers.getFirst().catchUp()).hasMessageContaining("restored");
+        assertThat(watchers).allMatch(Watcher::hasExpired);
     }
 
     @Test

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Watches and fences. {@code Stage.finish} holds each to its promises. */
@@ -178,6 +179,50 @@ class WatchScenarioTest {
         assertThat(late.subList(1, late.size()))
                 .map(WatchEvent::item)
                 .isEqualTo(Lists.transform(quick.given.events, WatchEvent::item));
+    }
+
+    @Test
+    void callersThatDoNotReadLeaveMemoryForOneThatDoes() {
+        Stage stage = new Stage(11, 3, Map.of());
+        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(16 << 20));
+        Watch watch = Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5));
+        List<Pages<WatchPage>> stalled =
+                Stream.generate(() -> small.client.watch(watch)).limit(20).toList();
+        List<String> cursors =
+                stalled.stream().map(pages -> next(stage, pages).cursor()).toList();
+        Watcher quick = new Watcher(stage.world, stage.cluster.history, List.of(small), of(AROUND_SYDNEY));
+        quick.follow(true, 0);
+        stage.world.runFor(SECONDS);
+
+        for (Point place : List.of(PARIS, SYDNEY, SYDNEY)) {
+            stage.client.writeNow(new Edit(bike(0), place, 1_000_000, Change.Condition.NONE));
+            stage.world.runFor(2 * SECONDS);
+            assertThat(quick.lastError()).isNull();
+        }
+
+        assertThat(told(quick)).isEqualTo("enter update");
+        for (int i = 0; i < stalled.size(); i++) {
+            CompletableFuture<Optional<WatchPage>> late = stalled.get(i).next();
+            stage.cluster.await("a page", 3, late::isDone);
+            WatchPage page = late.isCompletedExceptionally()
+                    ? next(stage, small.client.watch(watch.after(cursors.get(i))))
+                    : late.join().orElseThrow();
+            assertThat(page.events()).map(WatchEvent::type).startsWith(WatchEvent.Type.ENTER);
+        }
+    }
+
+    @Test
+    void aWatchOfNoGroundIsReadyAndStaysQuiet() {
+        Stage stage = new Stage(12, 3, Map.of());
+        Watch nowhere =
+                Watch.of(Search.box(0, 0, 1, 1).from(PARIS.lat(), PARIS.lon()).within(5));
+        Pages<WatchPage> pages = stage.client.client.watch(nowhere);
+
+        assertThat(next(stage, pages).events()).map(WatchEvent::type).containsExactly(WatchEvent.Type.READY);
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(15 * SECONDS);
+
+        assertThat(next(stage, pages).events()).isEmpty();
     }
 
     @Test

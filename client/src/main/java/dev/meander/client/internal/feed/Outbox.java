@@ -1,15 +1,21 @@
 package dev.meander.client.internal.feed;
 
+import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
+import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +36,38 @@ final class Outbox {
 
     /** The memory of all outboxes of a client. */
     static final class Budget {
+        /** A caller that takes no page for so long is stalled. */
+        private static final long STALL_NANOS = 1_000_000_000L;
+
+        /** Those past {@code MIN_BYTES}, as by a listing or one large value. */
+        private final Set<Outbox> large = new LinkedHashSet<>();
+
         private long bytes;
+        private boolean checking;
+
+        /** Stalled callers must leave half of the memory to the client's other calls. One alone may have it all. */
+        private boolean isOver(ClientOptions options) {
+            return large.size() > 1 && bytes > options.maxAnswerBytes() / 2;
+        }
+
+        private void check(Loop loop, ClientOptions options) {
+            if (checking || !isOver(options)) {
+                return;
+            }
+            checking = true;
+            loop.schedule(STALL_NANOS / 10, () -> {
+                checking = false;
+                for (Outbox outbox : List.copyOf(large)) {
+                    if (isOver(options) && loop.nanos() - outbox.lastPageNanos > STALL_NANOS) {
+                        outbox.scope.fail(
+                                Errors.onLoop(
+                                        ErrorCode.OVERLOADED,
+                                        "the watch was not being read, and others need its memory (maxAnswerBytes); resume it"));
+                    }
+                }
+                check(loop, options);
+            });
+        }
     }
 
     private final Scope scope;
@@ -64,6 +101,7 @@ final class Outbox {
         if (!scope.hasEnded()) {
             events.add(event);
             count(bytesOf(event.item()));
+            budget.check(scope.cluster.loop, scope.options);
         }
     }
 
@@ -109,7 +147,13 @@ final class Outbox {
     }
 
     private void count(long more) {
+        boolean wasLarge = bytes > MIN_BYTES;
         bytes += more;
         budget.bytes += more;
+        if (!wasLarge && bytes > MIN_BYTES) {
+            budget.large.add(this);
+        } else if (wasLarge && bytes <= MIN_BYTES) {
+            budget.large.remove(this);
+        }
     }
 }

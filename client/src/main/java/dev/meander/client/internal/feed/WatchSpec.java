@@ -3,6 +3,7 @@ package dev.meander.client.internal.feed;
 import com.google.common.primitives.ImmutableIntArray;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.geo.AreaIndex;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Rows;
 import java.util.List;
@@ -31,9 +32,11 @@ public record WatchSpec(
     }
 
     public static WatchSpec of(SearchSpec search) {
+        // A radius may not reach its box or polygon at all. A cursor still needs the time of some range.
+        List<Span> covering = search.area.covering();
         return new WatchSpec(
                 search.criteria.layers().stream().sorted().toList(),
-                search.area.covering(),
+                covering.isEmpty() ? new Circle(search.centre.lat(), search.centre.lon(), 0).covering() : covering,
                 (lat, lon) -> search.area.contains(lat, lon) ? SOLE_ZONE : ImmutableIntArray.of(),
                 search,
                 List.of(),
