@@ -17,6 +17,7 @@ import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.PingAny;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
+import dev.meander.client.internal.feed.GridCount;
 import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
 import dev.meander.client.internal.read.LastingCount;
@@ -31,6 +32,7 @@ import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.geo.Span;
+import dev.meander.geo.Tile;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Concurrently;
 import dev.meander.protocol.Filter;
@@ -233,6 +235,21 @@ public final class AsyncClient implements AutoCloseable {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
             return call((scope, done) -> Searches.count(scope, spec, done::accept));
+        });
+    }
+
+    /**
+     * How many items of the search are in each web-map tile of this zoom, from 0 to 30. Tiles without any are left out. An item that
+     * matches throughout counts exactly once, however it moves. The search must have no limit.
+     */
+    public CompletableFuture<List<GridCell>> grid(Search search, int zoom) {
+        return checked(() -> {
+            SearchSpec spec = search.specWithCursor();
+            if (spec.limit > 0 || spec.criteria.after() != null) {
+                throw new MeanderException(ErrorCode.INVALID, "a grid takes no limit and no cursor");
+            }
+            int valid = Checks.valid(() -> Tile.checkZoom(zoom));
+            return call((scope, done) -> new GridCount(scope, spec, valid, done).start());
         });
     }
 

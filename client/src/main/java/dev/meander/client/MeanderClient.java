@@ -149,6 +149,10 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.count(search));
     }
 
+    public List<GridCell> grid(Search search, int zoom) {
+        return await(() -> async.grid(search, zoom));
+    }
+
     public long count(String layer) {
         return await(() -> async.count(layer));
     }

@@ -37,9 +37,17 @@ public final class Search {
 
     /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
     public static Search box(double south, double west, double north, double east) {
-        Box box = Checks.valid(() -> new Box(south, west, north, east));
-        double lon = west + box.width() / 2;
-        return shape(box, new Position((south + north) / 2, lon > 180 ? lon - 360 : lon));
+        return of(Checks.valid(() -> new Box(south, west, north, east)));
+    }
+
+    /** As {@link #box}, for the view of a map: longitudes past 180 are wrapped, and 360 degrees or more take in all. */
+    public static Search wrappedBox(double south, double west, double north, double east) {
+        return of(Checks.valid(() -> Box.wrapped(south, west, north, east)));
+    }
+
+    private static Search of(Box box) {
+        double lon = box.west() + box.width() / 2;
+        return shape(box, new Position((box.south() + box.north()) / 2, lon > 180 ? lon - 360 : lon));
     }
 
     /**

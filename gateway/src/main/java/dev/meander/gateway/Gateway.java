@@ -86,7 +86,7 @@ public final class Gateway implements AutoCloseable {
         Gateway gateway = new Gateway(config);
         try {
             gateway.startLanes();
-            gateway.listen(config.http(), HttpConnection::serve);
+            gateway.listen(config.http(), (worker, channel) -> HttpConnection.serve(worker, channel, config.cors()));
             if (config.resp() != null) {
                 DropsInDoubt drops = new DropsInDoubt();
                 gateway.listen(config.resp(), (worker, channel) -> RespConnection.serve(worker, channel, drops));

@@ -1,6 +1,7 @@
 package dev.meander.gateway;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.gateway.http.Cors;
 import dev.meander.net.DirectMemory;
 import dev.meander.net.Security;
 import dev.meander.net.SlowCallLog;
@@ -23,7 +24,8 @@ public record GatewayConfig(
         int threads,
         Security security,
         long bufferBytes,
-        SlowCallLog slowCalls) {
+        SlowCallLog slowCalls,
+        Cors cors) {
     private static final long QUARTER_HEAP = Runtime.getRuntime().maxMemory() / 4;
 
     private static final int MAX_READS = 65_536;
@@ -49,7 +51,8 @@ public record GatewayConfig(
                 threads,
                 security,
                 bufferBytes,
-                new SlowCallLog(Duration.ofMillis(SlowCallLog.DEFAULT_MILLIS)));
+                new SlowCallLog(Duration.ofMillis(SlowCallLog.DEFAULT_MILLIS)),
+                Cors.NONE);
     }
 
     /** With a quarter of the heap for buffers, or a third of the direct memory if that is less, and another quarter for answers that are being gathered to be sorted. */
@@ -64,6 +67,11 @@ public record GatewayConfig(
     }
 
     public GatewayConfig withSlowCalls(SlowCallLog log) {
-        return new GatewayConfig(client, http, resp, threads, security, bufferBytes, log);
+        return new GatewayConfig(client, http, resp, threads, security, bufferBytes, log, cors);
+    }
+
+    /** Lets the pages of these other sites call. */
+    public GatewayConfig withCorsOrigins(List<String> origins) {
+        return new GatewayConfig(client, http, resp, threads, security, bufferBytes, slowCalls, new Cors(origins));
     }
 }

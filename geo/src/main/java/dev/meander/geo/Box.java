@@ -23,6 +23,18 @@ public record Box(double south, double west, double north, double east) implemen
         }
     }
 
+    /** A map's view, whose longitudes may go past 180 into other copies of the world. */
+    public static Box wrapped(double south, double west, double north, double east) {
+        return east - west >= 360 && Double.isFinite(east - west)
+                ? new Box(south, -180, north, 180)
+                : new Box(south, wrap(west), north, wrap(east));
+    }
+
+    /** Exact, and leaves 180 and -180 as they are. */
+    private static double wrap(double lon) {
+        return Math.IEEEremainder(lon, 360);
+    }
+
     /** Degrees from the west edge eastward to the east edge. */
     public double width() {
         return east - west + (west > east ? 360 : 0);

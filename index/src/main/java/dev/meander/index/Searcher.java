@@ -22,7 +22,7 @@ public final class Searcher {
     private final RowWriter writer = new RowWriter();
 
     /**
-     * Fills in the reply's layers, answered, may_repeat, page_full and gave_up_at_m. The rows are valid until the next search.
+     * Fills in the reply's layers or grid, answered, may_repeat, page_full and gave_up_at_m. The rows are valid until the next search.
      *
      * @return the distance of the last row if a limit was reached, and the request's radius otherwise
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
@@ -35,7 +35,10 @@ public final class Searcher {
         Hits hits = new Hits(!request.getWithoutValues(), !request.getWithoutAttributes());
         Selection selection = Selection.of(request, area);
         int limit = request.getLimit();
-        if (limit == 0) {
+        if (request.hasGridZoom()) {
+            GridSearch search = new GridSearch(area, selection, layers, request.getGridZoom(), reply, answered);
+            reply.setPageFull(!search.run(new Survey(ground)));
+        } else if (limit == 0) {
             AreaSearch search = new AreaSearch(area, selection, layers, pageBytes(request), hits, answered);
             reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
             if (hits.bytes() > pageBytes(request)) {

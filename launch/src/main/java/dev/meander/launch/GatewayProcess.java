@@ -42,6 +42,13 @@ public final class GatewayProcess extends Daemon {
             1,
             Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_THREAD, 4, 16));
 
+    @Option(
+            names = "--cors-origin",
+            split = ",",
+            paramLabel = "ORIGIN",
+            description = "Other sites whose pages may call, such as https://maps.example.com. Default: none.")
+    private List<String> corsOrigins = List.of();
+
     @Mixin
     private ListenerOptions listener = new ListenerOptions();
 
@@ -56,7 +63,8 @@ public final class GatewayProcess extends Daemon {
     int run() throws IOException {
         Ports.requireKnownHosts(http, resp);
         GatewayConfig config = new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security())
-                .withSlowCalls(newSlowCallLog());
+                .withSlowCalls(newSlowCallLog())
+                .withCorsOrigins(corsOrigins);
         try (Gateway gateway = Gateway.start(config)) {
             log.info(
                     "The gateway{}{} for HTTP{}",

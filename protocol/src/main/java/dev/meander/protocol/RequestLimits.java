@@ -16,6 +16,9 @@ public final class RequestLimits {
     /** Of one call for many reads. */
     public static final int MAX_READS = 10_000;
 
+    /** Of one grid. Only those with items count. */
+    public static final int MAX_CELLS = 65_536;
+
     public static final int MAX_WRITES = 16_384;
     public static final int MAX_INSERT_BYTES = 2 << 20;
 

@@ -319,10 +319,12 @@ final class Exchange {
         target = new Target(request.uri());
         layers = target.layers();
         String host = Guard.host(request, target);
-        route = Route.find(request.method(), target.segments());
+        route = connection.cors.isPreflight(request)
+                ? Route.PREFLIGHT
+                : Route.find(request.method(), target.segments());
         boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
                 && local.getAddress().isLoopbackAddress();
-        Guard.check(request.headers(), host, route.access(), worker().security(), overLoopback);
+        Guard.check(request.headers(), host, route.access(), worker().security(), connection.cors, overLoopback);
         packedBody = route.takesBody() && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
@@ -360,6 +362,7 @@ final class Exchange {
         if (!keepAlive) {
             response.headers().set(HttpHeaderNames.CONNECTION, "close");
         }
+        connection.cors.share(headers(), response.headers());
         return response.headers()
                 .set(HttpHeaderNames.DATE, HttpDate.now())
                 .set(HttpHeaderNames.CONTENT_TYPE, type)

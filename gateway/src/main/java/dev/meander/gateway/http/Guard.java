@@ -42,7 +42,12 @@ final class Guard {
 
     /** {@code needed} is null for what is public. */
     static void check(
-            HttpHeaders headers, String host, @Nullable Access needed, Security security, boolean overLoopback) {
+            HttpHeaders headers,
+            String host,
+            @Nullable Access needed,
+            Security security,
+            Cors cors,
+            boolean overLoopback) {
         if (needed == null) {
             return;
         }
@@ -50,7 +55,7 @@ final class Guard {
             // A browser never attaches a bearer token by itself, so the token is defence enough.
             checkToken(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, security);
         } else {
-            checkSite(headers, host, overLoopback);
+            checkSite(headers, host, needed, cors, overLoopback);
         }
     }
 
@@ -68,16 +73,22 @@ final class Guard {
     }
 
     /** Browsers set these headers and pages cannot. Other programs send a fitting Host and neither of the rest. */
-    private static void checkSite(HttpHeaders headers, String host, boolean overLoopback) {
+    private static void checkSite(HttpHeaders headers, String host, Access needed, Cors cors, boolean overLoopback) {
         if (overLoopback && !isBeyondDns(host)) {
             throw refusal("without tokens, the gateway answers on loopback only as localhost or an IP address, not as "
                     + Errors.quote(host));
+        }
+        if (cors.allows(headers)) {
+            if (needed != Access.READ) {
+                throw refusal("without tokens, another site's web page may only read");
+            }
+            return;
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         String site = headers.get("sec-fetch-site", "none");
         if ((origin != null && !origin.equalsIgnoreCase("http://" + host))
                 || !(site.equals("none") || site.equals("same-origin"))) {
-            throw refusal("the gateway takes no requests from another site's web page");
+            throw refusal("the gateway takes no requests from another site's web page, unless --cors-origin names it");
         }
     }
 

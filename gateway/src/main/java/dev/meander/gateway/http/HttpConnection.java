@@ -26,6 +26,8 @@ public final class HttpConnection extends Connection {
     /** The decoder keeps a line as it came, in a buffer that never shrinks, and as text. */
     private static final int HEAD_COPIES = 3;
 
+    final Cors cors;
+
     private @Nullable Exchange exchange;
     /** Header or trailer fields of the message that is being decoded. */
     private int fields;
@@ -40,12 +42,13 @@ public final class HttpConnection extends Connection {
         }
     }
 
-    private HttpConnection(Worker worker, Channel channel) {
+    private HttpConnection(Worker worker, Channel channel, Cors cors) {
         super(worker, channel);
+        this.cors = cors;
     }
 
-    public static void serve(Worker worker, Channel channel) {
-        HttpConnection connection = new HttpConnection(worker, channel);
+    public static void serve(Worker worker, Channel channel, Cors cors) {
+        HttpConnection connection = new HttpConnection(worker, channel, cors);
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setHeadersFactory(connection.counting(DefaultHttpHeadersFactory.headersFactory()))
                 .setTrailersFactory(connection.counting(DefaultHttpHeadersFactory.trailersFactory()))

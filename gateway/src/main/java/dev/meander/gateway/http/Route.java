@@ -26,6 +26,9 @@ record Route(
         List<String> path,
         @Nullable Access access,
         Consumer<Exchange> handler) {
+    /** For any path. */
+    static final Route PREFLIGHT = of("preflight", HttpMethod.OPTIONS, "", null, Cors::answerPreflight);
+
     private static final List<Route> ALL = all();
 
     static Route find(HttpMethod method, List<String> segments) {
@@ -62,6 +65,8 @@ record Route(
                 of("count", HttpMethod.GET, "v1/count", Access.READ, SearchCalls::count),
                 of("within", HttpMethod.POST, "v1/within", Access.READ, SearchCalls::within),
                 of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),
+                of("grid", HttpMethod.GET, "v1/grid", Access.READ, TileCalls::grid),
+                of("tile", HttpMethod.GET, "v1/tiles/{layer}/{z}/{x}/{y}.mvt", Access.READ, TileCalls::tile),
                 of("layers", HttpMethod.GET, "v1/layers", Access.READ, LayerCalls::list),
                 of("list", HttpMethod.GET, "v1/layers/{layer}/items", Access.READ, LayerCalls::items),
                 of("drop", HttpMethod.DELETE, "v1/layers/{layer}", Access.WRITE, LayerCalls::drop),
@@ -86,7 +91,7 @@ record Route(
     }
 
     boolean takesBody() {
-        return !method.equals(HttpMethod.GET);
+        return !method.equals(HttpMethod.GET) && !method.equals(HttpMethod.OPTIONS);
     }
 
     private boolean takes(HttpMethod asked) {

@@ -56,7 +56,11 @@ final class SearchCalls {
 
     static Search matching(Target target, Search area) {
         List<String> layers = target.all("layer");
-        Search search = layers.isEmpty() ? area : area.layers(layers);
+        return withConditions(target, layers.isEmpty() ? area : area.layers(layers));
+    }
+
+    static Search withConditions(Target target, Search all) {
+        Search search = all;
         for (String condition : target.all("where")) {
             search = search.where(condition);
         }
@@ -97,7 +101,7 @@ final class SearchCalls {
     static Search edges(Target target) {
         return centred(
                 target,
-                Search.box(
+                Search.wrappedBox(
                         target.number("south"), target.number("west"), target.number("north"), target.number("east")));
     }
 

@@ -69,7 +69,8 @@ final class Target {
 
     /** Those that the path or the parameters name. To be asked before the parameters are read. */
     List<String> layers() {
-        return segments.size() > 2 && segments.get(1).equals("layers")
+        return segments.size() > 2
+                        && (segments.get(1).equals("layers") || segments.get(1).equals("tiles"))
                 ? List.of(segments.get(2))
                 : parameters.getOrDefault("layer", List.of());
     }

@@ -3,6 +3,7 @@ package dev.meander.gateway.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.Explain;
+import dev.meander.client.GridCell;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.gateway.common.Bytes;
@@ -50,6 +51,18 @@ public final class Json {
 
     public static byte[] count(long count) {
         return object(json -> json.writeNumberProperty("count", count));
+    }
+
+    public static byte[] grid(List<GridCell> cells) {
+        return object(json -> objects(
+                json,
+                "cells",
+                cells,
+                cell -> json.writeNumberProperty("x", cell.x())
+                        .writeNumberProperty("y", cell.y())
+                        .writeNumberProperty("count", cell.count())
+                        .writeNumberProperty("lat", cell.lat())
+                        .writeNumberProperty("lon", cell.lon())));
     }
 
     public static byte[] layers(Map<String, Long> counts) {

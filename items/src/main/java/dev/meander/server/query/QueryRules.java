@@ -3,6 +3,7 @@ package dev.meander.server.query;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.Tile;
 import dev.meander.geo.Vicinity;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.Areas;
@@ -27,6 +28,11 @@ final class QueryRules {
         if (!(area instanceof Vicinity)
                 && (request.getLimit() != 0 || !request.getAfter().isEmpty())) {
             throw new IllegalArgumentException("a limit or a cursor needs a circle");
+        }
+        Tile.checkZoom(request.getGridZoom());
+        if (request.hasGridZoom()
+                && (request.getLimit() != 0 || !request.getAfter().isEmpty())) {
+            throw new IllegalArgumentException("a grid takes no limit and no cursor");
         }
         if (request.getLimit() < 0 || request.getLimit() > Searcher.MAX_LIMIT) {
             throw new IllegalArgumentException("a limit may be at most " + Searcher.MAX_LIMIT);

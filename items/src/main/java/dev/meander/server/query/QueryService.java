@@ -5,6 +5,7 @@ import static dev.meander.protocol.Clocks.USABLE_RETENTION;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -258,6 +259,11 @@ public final class QueryService {
         if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
             ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
             return null;
+        }
+        for (int i = 0; i < reply.getGridCount(); i++) {
+            Replica counted = requireNonNull(replicas.owning(
+                    Wire.span(reply.getGridOrBuilder(i).getSpan()).start()));
+            reply.getGridBuilder(i).setHistoryTime(counted.state().history().lastTime());
         }
         reply.setCold(ground.hasLeftSomeOut() && hasSome);
         reply.setLoading(ground.needsDisk() && queue.isWarming(nowNanos));

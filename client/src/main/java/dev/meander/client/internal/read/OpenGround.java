@@ -65,6 +65,10 @@ final class OpenGround {
         return open().overlaps(span);
     }
 
+    boolean covers(Span span) {
+        return open().covers(span);
+    }
+
     void close(Span span) {
         open().remove(span);
     }

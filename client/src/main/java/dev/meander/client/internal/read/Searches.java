@@ -40,19 +40,23 @@ public final class Searches {
     }
 
     public static void count(Scope scope, SearchSpec search, LongConsumer onCount) {
-        SearchSpec bare = search.bare();
         if (search.limit > 0) {
-            whole(scope, bare, found -> onCount.accept(found.size()));
+            whole(scope, search.bare(), found -> onCount.accept(found.size()));
             return;
         }
         long[] count = {0};
+        positions(scope, search, chunk -> count[0] += chunk.count, () -> onCount.accept(count[0]));
+    }
+
+    /** Reads the name and position of every item, each once. */
+    public static void positions(Scope scope, SearchSpec search, Consumer<Chunk> onChunk, Runnable onEnd) {
         Results results = new DistinctRows(scope, search.area) {
             @Override
             protected void deliver(List<Chunk> chunks) {
-                chunks.forEach(chunk -> count[0] += chunk.count);
+                chunks.forEach(onChunk);
             }
         };
-        new Query(scope, new Trace(), bare, results, () -> onCount.accept(count[0])).resume();
+        new Query(scope, new Trace(), search.bare(), results, onEnd).resume();
     }
 
     /** The last page says how the whole search ran. */

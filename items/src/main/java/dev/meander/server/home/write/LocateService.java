@@ -197,6 +197,9 @@ public final class LocateService {
                     return Wire.failed(Failure.Code.INVALID, "no home starts at this key");
                 }
                 count(state, request, found.setNext(Wire.of(end)));
+                if (request.getLogDone()) {
+                    writes.logDone(home);
+                }
             } else if (hasNothingToList(state)) {
                 found.setNext(Wire.of(end));
             } else {

@@ -139,6 +139,13 @@ public final class WriteService {
         return leader == null ? OptionalLong.empty() : leader.time.exportMillis();
     }
 
+    void logDone(Replica home) {
+        HomeLeader leader = leaderOf(home);
+        if (leader != null) {
+            leader.log.flushSoon();
+        }
+    }
+
     @Nullable
     HomeLeader leaderOf(Replica home) {
         HomeLeader leader = leaders.get(home.id());

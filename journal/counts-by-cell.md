@@ -1,0 +1,49 @@
+# Counts by cell
+
+## The problem
+
+Every count sent each id to the caller: 190 ms for a million items, and a map could only fetch the items. The trees already have subtotals and boxes, but sums are wrong
+in two ways. Ranges are read at different moments, so a mover is missed or met twice. And between its arrival and its departure an item really has two rows, for any time after a failure.
+
+## Options
+
+Only the last two were built.
+
+| Option | Verdict |
+|---|---|
+| Sums, corrected by notes | A note has neither the old row's fields nor its version, an update in place leaves none, and the new range never learns that a departure is done. |
+| Sums of the rows up to the homes' settled version, and names of the newer | For a newer row, nothing says whether its older one is in some sum. |
+| Count as of a watermark that the control range publishes | There is none. It would lag by seconds, so a caller would miss its own writes or wait, and one range could stop it everywhere. |
+| Names, binned in the client | Exact, and as available as a search. Kept for few items, and for whenever the next one fails. |
+| Sums, and undo the history back to one closed time | Chosen. A server only adds to each sum its range's last record time. |
+
+`GridCount` has the steps. A move that spans the closed time shows as a departure without an arrival, but only once it has ended. So the count waits for the homes to settle what they had logged.
+
+The price is that a large count starts the recording of its layers, and takes five rounds, or more under writes. That is why an estimate comes first, so that small counts pay neither, and why `count(search)` still reads names.
+
+## Figures
+
+Medians in ms over a million items, set up as in docs/tiles.md. The machine was busy, and each column is one run, so a difference of a third means little.
+
+| | First version | Second | First, 4,700 moves/s | Second, 4,800 moves/s |
+|---|---|---|---|---|
+| Tile of zoom 4 | 10.6 | 8.7 | 18 | 26 |
+| With a condition | 34 | 15 | 40 | 56 |
+| Tile of zoom 8 | 17 | 15, later 12 | 43 | 34, later 29 |
+| Grid of zoom 13 | 17 | 15 | 32 | 32 |
+| Grid of zoom 16, a reply of 1.1 MB | 53 | 51 | 71 | 90 |
+| Counting names | 185 | 194 | 234 | 213 |
+
+Every count of the whole city was exactly 1,000,000, or 690,000 with the condition, with movers too.
+
+The second version has four changes, which were not timed apart: no covering is computed for each range and request, the estimate starts with two requests in place of twelve, a block
+in one cell whose rows mostly match is not decoded, and homes log their finished changes when asked. Under writes it is no quicker, and may be slower.
+
+The aim was 10 ms for a tile over a million items. It is met only with few cells and no writes. The work alone is far less, so the rounds and the wait for writes should be next: counts that
+overlap could share their rounds, as watches do, and a home could say what is done without logging it.
+
+## Traps
+
+- A home logs "done" with its next write, or after a quiet second. So a count just after a lone write would wait that second. `log_done` asks for the entry at once.
+- A sum cannot be cut as a page of rows can. A page therefore finds its last key over all layers before it counts, and the client discards a sum that overlaps one that it has.
+- The projection can round a latitude across a tile's edge, and server and client must agree where a record is undone. So the edges decide, computed with `StrictMath`.
