@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -115,6 +116,31 @@ class LiveMapTest {
         Rig.await("the status is shown", () -> text("#health").equals("3 of 3 servers up"));
         browser.executeScript("window.fetch = () => new Promise(() => {})");
         Rig.await("the silence is shown", () -> text("body.stale #health.bad").equals("no answer"));
+    }
+
+    @Test
+    void drawsALayerFromTilesAndItsFewItemsAsTheyMove(Rig rig) {
+        Rig.fill(rig.client, "drawn", 3000, -55, -120, "");
+        rig.client.put("drawn", MARKUP, -55, -179.99, new byte[0]);
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#-54.5,-119.5,6");
+        browser.findElement(By.id("shown")).sendKeys("drawn\n");
+        Rig.await("the layer is suggested", () -> text("#layers").contains("drawn: 3K"));
+        Rig.await("the items are counted", () -> text("#in-view").startsWith("3K items in view"));
+        Rig.await("the tiles are drawn", () -> Boolean.TRUE.equals(browser.executeScript("""
+                return [...document.querySelectorAll('.items canvas')]
+                  .some(tile => tile.getContext('2d').getImageData(0, 0, 512, 512).data.some(Boolean));""")));
+
+        browser.executeScript("location.hash = '-55,179.99,11'");
+        Rig.await("the watch is ready", () -> text("#in-view").equals("1 item in view, live"));
+        WebElement dot = browser.findElement(By.cssSelector("path.item"));
+        int before = dot.getRect().x;
+        rig.client.put("drawn", MARKUP, -55, 179.9, new byte[0]);
+        Rig.await("the item has moved west", () -> dot.getRect().x < before - 100);
+        rig.client.delete("drawn", MARKUP);
+        Rig.await("the item has left", () -> text("#in-view").equals("0 items in view, live"));
+        assertThat(browser.findElements(By.cssSelector("path.item, img"))).isEmpty();
+        browser.get("about:blank");
     }
 
     @Test

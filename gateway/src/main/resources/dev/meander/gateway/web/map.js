@@ -2,6 +2,7 @@
 
 import {changesBetween, nameOf, serverChanges} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
+import {enableItems} from './items.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
 import {isRunning, showBadge, showNotices, showProblems, troubleOf} from './trouble.js';
@@ -28,6 +29,7 @@ followAddress();
 ground.addTo(map);
 L.control.scale({imperial: false}).addTo(map);
 enableSearch(map);
+enableItems(map);
 addSea();
 poll();
 addEventListener('hashchange', followAddress);

@@ -1,6 +1,7 @@
 // Small pieces that the panels share. Text from the cluster only ever becomes text nodes, never markup.
 
 const PALETTE = ['4cc9f0', 'f7b32b', 'f25f9c', '7ae582', 'a78bfa', 'ff7f51', '2ec4b6', 'e9ec6b', '5b8def', 'e08bd8'];
+const TIMEOUT_MS = 30000;
 const colours = new Map();
 
 export const $ = id => document.getElementById(id);
@@ -35,12 +36,15 @@ export function tinted(made, server) {
 
 export const serverLabel = name => tinted(element('span', 'server', name), name);
 
-export async function api(path, timeoutMs = 30000) {
+/** The response, unless it is an error. */
+export async function call(path, signal = AbortSignal.timeout(TIMEOUT_MS)) {
   const token = $('token').value;
-  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {},
-    signal: AbortSignal.timeout(timeoutMs)});
+  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}, signal});
   $('login').hidden = response.status !== 401;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  if (!response.ok) throw new Error((await response.json()).error.message);
+  return response;
+}
+
+export async function api(path, timeoutMs = TIMEOUT_MS) {
+  return (await call(path, AbortSignal.timeout(timeoutMs))).json();
 }
