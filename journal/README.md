@@ -33,6 +33,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Exact numbers and conditions](conditions.md) | Fields hold 64-bit whole numbers, and an unquoted value is read as each field's own type. |
 | [The nearest N by selection](nearest-selection.md) | Rows are gathered by an estimate and then selected: 122 µs for the nearest 1,000, not 213. The usual search gained an eighth, not the prototype's half. |
 | [What a search costs](search-cost.md) | Writing rows only once would save 0.1 µs and a flat layout 4%, so neither was built. |
+| [Filters](filters.md) | Conditions with OR, IN and NOT, in CQL2. |
+| [Counts by cell](counts-by-cell.md) | Exact sums over moving items, by undoing the history. |
 
 ## Writes
 
@@ -51,6 +53,10 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Expiry that is never early](expiry.md) | Each home logs a clock for each voter's uptime, and an item goes when a majority have passed its deadline. It replaces the handling of leaps, and is no shorter. |
 | [A write's waits](write-waits.md) | The ground skips its pulse on large servers, and saved writes are answered early. Committing by two given disks was built and lost. The loop's profile is flat, and every target was missed. |
 | [The change feed](change-feed.md) | A cursor is one time of the causal clock, and the history is a capped file on each server that no split or move copies. |
+| [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
+| [Backlogs](backlogs.md) | Costs that grew when a server was behind. No gain in goodput was shown. |
+| [Thin load](thin-load.md) | Sockets, wake-ups and syncs leave a floor of about 307 µs an operation. |
+| [Adding to a field](adds.md) | A retried add is told its own sum. |
 
 ## Overload and failing servers
 
@@ -64,6 +70,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The tail through a failure](tail-through-failures.md) | The causes were a hedge delay stuck at 250 ms and the burst of held writes. Frozen p99 fell from 16-27 ms to 11-18, and still often missed three times calm. |
 | [Failing servers](failing-servers.md) | A server starved of processor time steps aside, and three idle-machine runs refused no write. A lease of 1,350 ms cuts the wait for a dead server from 2.25 s to 1.5. |
 | [Broken links](broken-links.md) | Calls go round through a third server: violations on six real servers fell from 714 to 0. |
+| [Queries through restarts](restarts.md) | Calls wait in the client, and servers load different thirds first. A start-up cache for servers gained nothing. |
 
 ## Client, gateway and network
 
@@ -76,6 +83,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
+| [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |
+| [Watches and fences](watches.md) | Events come from the history, with no table of members. |
+| [The Kafka source](kafka.md) | Its offsets are the feed's cursors. |
 
 ## Storage and memory
 
@@ -133,6 +143,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Repair and room](repair-and-room.md) | A disk has four states. One that is short of room takes no replica, and one that stays full hands its own over. |
 | [A map of 37,000 ranges](large-map.md) | The map keeps counts and is shared between threads. A first query waits only for its own routes. |
 | [Costs that grew with the cluster](growth-costs.md) | Report replies replace probes, and 400 simulated servers lose a zone with no failed call. It lists what still grows. |
+| [Crowds at scale](crowds-at-scale.md) | A crowd among 400 simulated servers, and on small machines. |
+| [The brief at its full size](full-size-run.md) | 24 full machines serve through faults. 400 held 2 billion items, and did not carry the peak from a cold start. |
 
 ## Running a cluster
 

@@ -87,3 +87,64 @@ saturated throughout, and hardly waited for the disk.
 ## 400 machines
 
 The stadium does not yet hold on 24, so it comes last in the run, where it cannot spoil the other events. We went ahead because questions 4 to 6 do not depend on it.
+
+The build was ae099afc, and 96 machines of three cores sent the load. **The cluster took its 2 billion items, and did not carry the peak.**
+
+### Layout and import
+
+The servers formed a cluster within a minute, and laid out 37,197 ranges in under one more. Five of them kept only the control range. The import took 18 minutes, at 1.9 million rows a second, with the median machine half busy.
+`status` then counted exactly the items and the loaders' 17 markers. Folders had 5.2 GB on average and 5.8 at most. An idle JVM used 0.07 cores, and the control leader's 0.3.
+
+That time flatters the importer. Its rows came by districts, as from an export, and not in random order. And the 40 loaders stalled in turns, so that the slowest had done a third as much as the quickest. To save machine time, 25 more took over the ends of
+the slow ones' shares. Left alone, the import would have taken longer.
+
+The layout cut some ranges too large: 3,100 split during the import, and 2,100 merged within ten minutes after it.
+
+### What we lost by accident
+
+We had planned ten minutes at the peak. The program that drove the run was interrupted three times, and the machines idled for about 15 minutes in all. Once the load missed its start, so the planned faults struck an idle cluster:
+a loss of power, a machine lost for good, a zone cut off and a zone's restart. The restarted servers were ready after 24 s at the median, and 42 s at most. There was time left for one run of 200 s, and none for a lower rate.
+
+So that run was harsher than planned. No server had ever answered a search, a third of them had restarted 100 s before, and the load rose from a tenth to the peak in 22 s. **It cannot tell a cluster that is too slow from one that started too cold.**
+Next time: let each machine work out the start from its own clock, and raise the load in steps that are each held.
+
+### The run
+
+| Seconds | Event | Answered a second, of 380,000 | Query p50, ms | Failed queries; writes, millions |
+|---|---|---|---|---|
+| 0-35 | None | 179,000 | Most failed | 6.0; 1.0 |
+| 35-65 | A machine loses power for 10 s | 247,000 | 279 | 3.5; 0.5 |
+| 65-85 | A zone is cut off | 138,000 | Most failed | 3.7; 1.1 |
+| 85-115 | It is back | 167,000 | Most failed | 5.6; 0.8 |
+| 115-135 | The stadium builds | 286,000 | 110 | 1.6; 0.3 |
+| 135-165 | It is at its height | 324,000 | 59 | 1.0; 0.7 |
+| 170-200 | The load rises to twice the peak | 339,000 | 4,200 | 6.5; 0.4 |
+
+None of 132,994 checked answers was wrong. Searches of 1 km were answered by 1.4 to 1.8 servers on average, and 4 at p99, retries included.
+
+The floor ran next, on the same machines at the same rate, for 15 s. The typical load machine saw a query p50 of 2.1 ms and a p99 of about 15. So the network can carry the answers, and what it could not carry was ours.
+
+### What the records show
+
+| | Among 24, in calm | Among 400, seconds 0-35 |
+|---|---|---|
+| A server's machine is busy; of that, taken by its host | 69%; 13 points | 86%; 15 points |
+| Its JVM, cores | 0.55 | 0.67 |
+| A load machine is busy, at about 3,900 operations a second | 49% | 88% |
+| TCP segments that it sends a second | 24,000 | **79,000** |
+
+- **The load machines sent three times the segments for the same calls,** though half of the answers never came. They were at 20,000 in the first ten seconds, at a third of the load. A client with 400 sparse links shares no packets, and pings, hedges and retries come on top. We do not know their shares.
+- **Failure handling fed the overload.** Servers began to step aside as stragglers in the first ten seconds, and did so 1,787 times in 80 s. Each time all their leads moved. Ranges stopped waiting for a reader 289,000 times and lost their leaders 19,000 times, and clients took 1,737 detours through other servers.
+- **The map then costs too.** After sending, the commonest place for a loop to be found late was in learning routes from gossip.
+- It was recovering whenever it was left alone, from under half to 85% of the load, which fits compilers that were catching up.
+
+0.2.0 [carried this peak](scale.md#the-full-peak) with a tenth of the data, on hosts that took nothing. It had no witnesses, which double a query's messages.
+
+Two wrong signals also showed. `status` said throughout that the loss of one zone would stop the control range, whose five replicas were two, two and one to a zone. And it twice said "not fully serving" during the import, while ranges split.
+
+### What to try next
+
+1. Count a client's packets among 400 servers, in the simulator, in calm and when servers are slow. `ScaleTest` counts messages, which hides the packets that they share among 24.
+2. Bound how many servers may step aside at once. When a large part of the cluster is late, none is a straggler, and moving leads only adds work.
+3. Start a simulated 400 into the peak with slow processors that then recover, and require it to settle.
+4. Only then ask the machines again. A tenth of the data, with ranges a tenth as large, loads in two minutes and would answer most of it.

@@ -173,3 +173,20 @@ After a real power cut, when machines boot minutes apart, the whole zone would h
 | Each return starts the usual wait anew for the rest (`Patience`) | Kept. In the planner's model, a zone of four that returns 25 s apart copied 23 million items before, of 12 million in all, and now none. |
 
 That change has not run on separate machines.
+
+## 0.2.0 and 0.3.0 on 24 machines
+
+Each server has a machine of two cores, 500,000 items and 950 operations a second of the peak mix, from `bench --shard` on eight others. The network is a tunnel with a round trip of a little over 2 ms.
+Three alternating runs of 20 s, after 55 s of warm-up. No call failed. The [floor](../docs/bench.md#the-floor) ran once.
+
+| | 0.2.0 | 0.3.0 | Floor | Target |
+|---|---|---|---|---|
+| Query p50, ms | 2.5, 2.5, 2.5 | 2.5, 2.6, 2.6 | 2.2 to 2.8 | |
+| Query p99, ms | 12.4, 12.6, 13.4 | 12.5, 13.2, 14.3 | 16 to 39 | |
+| Servers for 1 km, mean / p99 | 1.51 to 1.57 / 4 | 1.02 / 2 | | 1.1 / 2: met |
+| Write p50, ms | 37, 32, 44 | **21, 20, 21** | 7 to 8 | 15: **missed** |
+| Write p99, ms | 104, 68, 114 | 79, 79, 63 | 34 to 43 | |
+| TCP segments a second, thousands | 597, 592, 576 | 567, 568, 566 | | At most a fifth more: met |
+| Server µs | 386, 370, 373 | **447, 452, 438** | | Half: **missed** |
+
+One more run of 110 s had a power loss, a pause of 6 s, and a zone cut off for 15 s. None of 2 million queries failed, and the worst window's p99 was 21 ms. Three of 527,000 writes were refused as the zone returned.

@@ -27,6 +27,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A get missed a saved item after a lone server's disk had hung](a-get-missed-an-item-after-a-hung-disk.md)
 - [A good cursor was refused as that of another cluster](a-good-cursor-was-of-another-cluster.md)
+- [A home took its own replica's word for a lost majority](a-home-believed-its-own-replica.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)
@@ -34,6 +35,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
+- [A loading server left writes to dead ground in doubt](a-loading-server-left-writes-to-dead-ground-in-doubt.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
 - [A paused machine made new items expire at once, if the other servers were down during its pause](a-lone-paused-survivor-expires-early.md)
 - [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
@@ -42,6 +44,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
 - [A new cluster refused writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
+- [A new Kafka task loses deletes when it crashes](a-new-kafka-task-loses-deletes.md)
 - [A bulk insert could be logged in an entry that no frame holds](a-padded-insert.md)
 - [A patch that `recover` had left out was answered as saved](a-patch-that-is-left-out-is-called-saved.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
@@ -69,6 +72,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A running replica could not answer for a moment after its leader stopped](a-voter-outwaits-a-lease.md)
 - [A waiting feed counted the records that it had dropped](a-waiting-feed-counted-what-it-had-dropped.md)
 - [A waiting recorder stopped the queries of other ranges](a-waiting-recorder-stopped-queries.md)
+- [A watch of no ground ends all others](a-watch-of-no-ground-ends-all-others.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
 - [A nearest search gave more items than its limit](a-whole-reply-skipped-the-limit.md)
 - [A put in doubt outlived its client's drop by landing in the middle of it](a-write-in-doubt-lands-inside-a-drop.md)
@@ -78,6 +82,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
+- [A report that was no longer renewed seemed outlived](an-unrenewed-report-seemed-outlived.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
 - [A broken link refused writes if the range had been slow just before](broken-link-refuses-after-slow-spell.md)
@@ -190,6 +195,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A range that `recover` founded twice lost the items that had moved to it](range-founded-twice-loses-movers.md)
 - [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
 - [An empty disk was ready before it had any range](ready-before-refill.md)
+- [Recorders withheld a restarted partner's saved count](recorders-withheld-a-saved-count.md)
 - [`recover` let in an empty server under a running server's name](recover-admits-a-namesake.md)
 - [`recover` cannot name a write, or keep a delete, of which no disk has a trace](recover-cannot-know-what-no-disk-holds.md)
 - [`recover` let a server join whose build was too old, and stopped when that did](recover-enlists-too-old-a-build.md)
@@ -234,16 +240,20 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Calls with a short timeout gave the wrong reason for failing](short-timeouts-give-wrong-reasons.md)
 - [A short `status --wait` exited 0 with a server dead](short-wait-passes-a-dead-server.md)
 - [A server whose disk hung exited with 143 after SIGTERM](sigterm-waits-for-a-hung-disk.md)
+- [Slow batches of gets became a flood of single ones](slow-batches-of-gets-became-a-flood.md)
 - [With slow checkpoints and writes going on, no export or backup got on](slow-checkpoints-stop-a-backup.md)
 - [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
 - [A restore from snapshots lost items that were saved before any of them](snapshots-lose-movers.md)
 - [A restore that stalled before its last step ended a later restore](stalled-restore-ends-a-later-one.md)
+- [Watches that are not read fail the others](stalled-watches-fail-the-others.md)
 - [A loss of power during a start destroyed synced groups of the log](start-tears-synced-groups.md)
 - [A status timed out now and then while two of three servers were silent](status-met-silent-servers-twice.md)
 - [A search of a range that had stopped did not say why](stopped-range-gave-no-reason.md)
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
 - [`recover` missed a bad block in a range that a copy's log absorbs](survey-misses-a-bad-block-behind-a-merge.md)
+- [The simulator counted a replaced disk for the quorum](the-checker-counted-a-replaced-disk.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
+- [The start-up cache stopped commands without a word](the-start-up-cache-stopped-commands.md)
 - [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
