@@ -102,7 +102,7 @@ The layout cut some ranges too large: 3,100 split during the import, and 2,100 m
 
 ### What we lost by accident
 
-We had planned ten minutes at the peak. The program that drove the run was interrupted three times, and the machines idled for about 15 minutes in all. Once the load missed its start, so the planned faults struck an idle cluster:
+We had planned ten minutes at the peak. The program that drove the run was interrupted twice, and the machines idled for 18 minutes. Once the load missed its start, so the planned faults struck an idle cluster:
 a loss of power, a machine lost for good, a zone cut off and a zone's restart. The restarted servers were ready after 24 s at the median, and 42 s at most. There was time left for one run of 200 s, and none for a lower rate.
 
 So that run was harsher than planned. No server had ever answered a search, a third of them had restarted 100 s before, and the load rose from a tenth to the peak in 22 s. **It cannot tell a cluster that is too slow from one that started too cold.**

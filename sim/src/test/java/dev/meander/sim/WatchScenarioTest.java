@@ -112,6 +112,27 @@ class WatchScenarioTest {
     }
 
     @Test
+    void whatIsDeletedDuringALongFirstSearchDoesNotStayListed() {
+        Stage stage = threeRanges(10, 3);
+        stage.populate(400);
+        stage.cluster.network.lag(stage.client.computer, 2 * MILLIS);
+        List<Watcher> watchers = new ArrayList<>();
+
+        for (int number = 0; number < 400; number++) {
+            if (number % 20 == 0) {
+                watchers.add(live(stage, AROUND_PARIS));
+            }
+            stage.client.write(List.of(new Edit(bike(number), null, 0, Change.Condition.NONE)), _ -> {});
+            stage.world.runFor(MILLIS);
+        }
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(watchers.getFirst().given.events).isNotEmpty();
+        watchers.forEach(watcher -> assertThat(watcher.catchUp()).isNull());
+        stage.finish();
+    }
+
+    @Test
     void manyWatchesShareTheirRounds() {
         Stage stage = threeRanges(3, 3);
         List<Watcher> watchers = IntStream.range(0, 300)
