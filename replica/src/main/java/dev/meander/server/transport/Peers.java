@@ -221,14 +221,17 @@ public final class Peers {
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
     public boolean canLead(long node) {
         Peer peer = peers.get(node);
-        long tick = ticks;
         return node == services.node()
                 || (peer != null
                         && !peer.full
                         && !peer.stopping
                         && !peer.straggling
                         && !(peer.diskSlow && host.isDiskStuck())
-                        && tick - peer.heardTick < intervals.election() + peer.lateTicks(tick));
+                        && isInTouch(peer));
+    }
+
+    private boolean isInTouch(Peer peer) {
+        return ticks - peer.heardTick < intervals.election() + peer.lateTicks(ticks);
     }
 
     /** False if there was nothing to deliver. */
@@ -277,15 +280,24 @@ public final class Peers {
         starvation.tick(
                 nowNanos,
                 host.isImporting(),
+                peers.values().stream().anyMatch(this::isAsideFirst),
                 peers.values().stream()
-                        .filter(peer -> peer.node != services.node() && canLead(peer.node))
-                        .mapToLong(peer -> peer.delayNanos));
+                        .filter(peer -> peer.node != services.node() && (isInTouch(peer) || peer.isShared(ticks)))
+                        .mapToLong(peer -> canLead(peer.node) ? peer.delayNanos : Starvation.MAX_DELAY_NANOS));
         if (starvation.isStraggling() && !was) {
             failedNanos = nowNanos;
             LOG.warn("this server is being kept from running: it gives up its leads and leases until that ends");
         } else if (was && !starvation.isStraggling()) {
-            LOG.info("this server runs no worse than its peers again");
+            LOG.info("this server takes leads and leases again");
         }
+    }
+
+    /** Of two that stepped aside before either heard of the other, the one with the lower id stays there. */
+    private boolean isAsideFirst(Peer peer) {
+        return peer.straggling
+                && isInTouch(peer)
+                && host.sharesRangeWith(peer.node)
+                && (!starvation.isStraggling() || peer.node < services.node());
     }
 
     /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */

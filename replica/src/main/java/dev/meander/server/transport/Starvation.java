@@ -8,16 +8,17 @@ import java.util.stream.LongStream;
  * straggler leads nothing and holds no lease, so no write waits for it.
  *
  * <p>The measure is its <em>delay</em>: for how long in one pass the loop had work and no processor. So a server that is
- * merely overloaded is no straggler, and nor is any of several that are all starved alike. Nothing's safety rests on it.
+ * merely overloaded is no straggler. Stepping aside gives the peers more work, so none does it while a quarter of them
+ * are late or unfit, or while one of them is aside. Nothing's safety rests on it.
  */
 final class Starvation {
+    /** One pause, however long, makes no straggler. It is also the delay of a peer that can take no leads. */
+    static final long MAX_DELAY_NANOS = 60_000_000;
+
     private static final long LEAST_DELAY_NANOS = 10_000_000;
     private static final int TIMES_THE_PEERS = 5;
     /** On two cores, a server's own network, disk and collector leave its loop more than this. Its leads would take that work along. */
     private static final double FAIR_SHARE = 1 / 3.0;
-
-    /** One pause, however long, makes no straggler. */
-    private static final long MAX_SAMPLE_NANOS = 60_000_000;
 
     /** An import keeps two cores so busy that each cycle of the collector starves the loop, for a second or a few. */
     private static final int IMPORT_PATIENCE_TICKS = 100;
@@ -26,7 +27,10 @@ final class Starvation {
     private static final long PUNCTUAL_NANOS = 3_000_000;
 
     /** With its leads gone it has less to do, and may look well for a moment. */
-    private static final long HOLD_NANOS = 4_000_000_000L;
+    private static final long MIN_HOLD_NANOS = 4_000_000_000L;
+
+    /** Each relapse within this time doubles the hold, up to this. */
+    private static final long MAX_HOLD_NANOS = 32_000_000_000L;
 
     private final Loop loop;
     private final long tickNanos;
@@ -34,6 +38,7 @@ final class Starvation {
     private double lateNanos;
     private double delayNanos;
     private long starvedNanos = Long.MIN_VALUE / 2;
+    private long holdNanos = MIN_HOLD_NANOS;
     /** For how long its delay has been over the limit. */
     private long starvedTicks;
 
@@ -45,8 +50,8 @@ final class Starvation {
         this.lastNanos = loop.nanos();
     }
 
-    /** {@code peerDelays} are those of the peers that could lead in its place. */
-    void tick(long nowNanos, boolean importing, LongStream peerDelays) {
+    /** It is {@code needed} if another straggler has the better right to be aside. */
+    void tick(long nowNanos, boolean importing, boolean needed, LongStream peerDelays) {
         long late = nowNanos - lastNanos - tickNanos;
         lateNanos = smoothed(lateNanos, late);
         if (late < PUNCTUAL_NANOS) {
@@ -68,12 +73,19 @@ final class Starvation {
             straggling = false;
             return;
         }
-        double limit = Math.max(LEAST_DELAY_NANOS, TIMES_THE_PEERS * others[others.length / 2]);
+        double limit = Math.max(LEAST_DELAY_NANOS, TIMES_THE_PEERS * others[others.length * 3 / 4]);
         starvedTicks = delayNanos > limit ? starvedTicks + 1 : 0;
-        if (straggling ? delayNanos > limit / 3 : starvedTicks > (importing ? IMPORT_PATIENCE_TICKS : 0)) {
+        if (needed) {
+            straggling = false;
+        } else if (straggling ? delayNanos > limit / 3 : starvedTicks > (importing ? IMPORT_PATIENCE_TICKS : 0)) {
+            if (!straggling) {
+                boolean relapse = nowNanos - starvedNanos < holdNanos + MAX_HOLD_NANOS;
+                holdNanos = relapse ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
+            }
             starvedNanos = nowNanos;
+            straggling = true;
         }
-        straggling = nowNanos - starvedNanos < HOLD_NANOS;
+        straggling &= nowNanos - starvedNanos < holdNanos;
     }
 
     private void addPass(long nanos, long processorNanos) {
@@ -85,7 +97,7 @@ final class Starvation {
     }
 
     private static double smoothed(double mean, long sampleNanos) {
-        return mean + (Math.clamp(sampleNanos, 0, MAX_SAMPLE_NANOS) - mean) * WEIGHT;
+        return mean + (Math.clamp(sampleNanos, 0, MAX_DELAY_NANOS) - mean) * WEIGHT;
     }
 
     /**

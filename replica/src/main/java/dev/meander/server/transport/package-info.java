@@ -14,8 +14,8 @@
  *   <li><b>A reader dies, be it leader or follower.</b> With the default settings, writes wait about 1.45 s, since its
  *       leases must run out. It stays on the list of readers for 2.1 s, in case it is only late.
  *   <li><b>A server gets too little processor time.</b> It is a <em>straggler</em> if its loop has work and no
- *       processor for five times as long as its peers' loops do ({@code Starvation}). It hands over the ranges that it
- *       leads, and gets no leases.
+ *       processor for five times as long as those of three quarters of its peers ({@code Starvation}). It hands over the
+ *       ranges that it leads, and gets no leases. Of servers that share a range, only one does so at a time.
  *   <li><b>One link is broken, and both servers run.</b> The caller pings the other server through third ones. If one
  *       of those gets an answer, it passes the calls on until the direct link works again ({@code Detour},
  *       {@code Relay}). Homes do so on their way to the ground, and servers for their reports to the control range

@@ -16,6 +16,7 @@ class StarvationTest implements Loop {
     private long passNanos;
     private long missedNanos;
     private boolean importing;
+    private boolean needed;
     private final Starvation starvation = new Starvation(this, 100 * MS);
 
     @Test
@@ -74,13 +75,44 @@ class StarvationTest implements Loop {
         assertThat(run(1, 80, 60, 0)).isFalse();
     }
 
+    @Test
+    void soDoesOneWithAQuarterOfItsPeersLate() {
+        assertThat(run(50, 80, 60, 0, 0, 0, 0, 0, 0, 20, 20)).isFalse();
+        assertThat(run(1, 80, 60, 0, 0, 0, 0, 0, 0, 0, 20)).isTrue();
+    }
+
+    @Test
+    void aStragglerGivesWayToAnotherAndStillPutsOffWork() {
+        assertThat(run(5, 80, 60, 0, 0)).isTrue();
+        needed = true;
+        assertThat(run(1, 80, 60, 0, 0)).isFalse();
+        assertThat(starvation.isNear()).isTrue();
+        needed = false;
+        assertThat(run(1, 80, 60, 0, 0)).isTrue();
+    }
+
+    @Test
+    void eachRelapseDoublesTheTimeAsideUntilItHasLongRunWell() {
+        for (int seconds : new int[] {4, 8, 16, 32, 32}) {
+            assertStaysAside(seconds);
+        }
+        run(320, 0, 0, 0, 0);
+        assertStaysAside(4);
+    }
+
+    private void assertStaysAside(int seconds) {
+        assertThat(run(5, 80, 60, 0, 0)).isTrue();
+        assertThat(run(10 * seconds, 0, 0, 0, 0)).isTrue();
+        assertThat(run(20, 0, 0, 0, 0)).isFalse();
+    }
+
     private boolean run(int ticks, long passMs, long missedMs, long... peerDelaysMs) {
         passNanos = passMs * MS;
         missedNanos = missedMs * MS;
         for (int i = 0; i < ticks; i++) {
             now = Math.max(now, ticked + 100 * MS + passNanos);
             ticked = now;
-            starvation.tick(now, importing, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
+            starvation.tick(now, importing, needed, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
         }
         return starvation.isStraggling();
     }
