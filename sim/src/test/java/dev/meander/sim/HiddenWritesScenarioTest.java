@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
@@ -24,7 +25,6 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
@@ -244,7 +244,32 @@ class HiddenWritesScenarioTest {
         List.of(restored, recorder).forEach(Machine::start);
         world.runFor(20 * SECONDS);
 
-        KnownIssue.shows("could not find the following", () -> assertNoAnswerLacks(owed));
+        assertNoAnswerLacks(owed);
+    }
+
+    /** Servers of one zone share no range, so most of these recorders have never sighted each other. */
+    @ParameterizedTest
+    @CsvSource({"6, false", "12, false", "12, true", "24, false", "24, true"})
+    void aWholeZoneOfRecordersMayBeOldCopies(int servers, boolean restRestart) {
+        beginOnOneSetOfServers(servers);
+        Runnable heal = cutOff(zoneOf(third));
+        Map<Machine, DiskImage> copies = Maps.toMap(zoneOf(restored), machine -> machine.drive.image.copy());
+        write(5 * SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        Stream.concat(zoneOf(restored).stream(), zoneOf(partner).stream()).forEach(machine -> machine.stop(true));
+        copies.forEach(Machine::restore);
+        stage.cluster.network.resetLinks(1);
+        heal.run();
+        if (restRestart) {
+            zoneOf(third).forEach(machine -> machine.stop(true));
+            zoneOf(third).forEach(Machine::start);
+        }
+        copies.keySet().forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        assertNoAnswerLacks(owed);
+        assertThat(restored.host().confirmed()).isFalse();
     }
 
     private void assertNoAnswerLacks(List<String> owed) {

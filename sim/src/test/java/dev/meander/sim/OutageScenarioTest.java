@@ -99,11 +99,18 @@ class OutageScenarioTest {
         assertServesWithout(List.of(dead));
     }
 
+    /** Those that stopped too soon to save that they had outlived it can be a quorum. */
     @Test
-    void serversThatLosePowerThreeAtATimeMayNeedNoVouch() {
+    void ofServersThatLosePowerThreeAtATimeOneOfTheFirstMayWait() {
         start(2, 12);
         Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
-        assertServesWithout(List.of(stage.cluster.machines.get(5)));
+        Machine dead = stage.cluster.machines.get(5);
+        List<Machine> waiting = waitingAfterAStartWithout(dead);
+        assertThat(waiting).allMatch(server -> turn(server) == 0);
+        if (!waiting.isEmpty()) {
+            Vouches.giveToAll(stage.cluster);
+        }
+        assertServesWithout(List.of(dead));
     }
 
     /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
@@ -268,6 +275,19 @@ class OutageScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"1, 9, 0", "2, 12, 500", "3, 24, 0"})
+    void oneOfTwoZonesThatDiedTogetherNeedsOneVouch(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        losePower(zone(1), gapMillis);
+        losePower(zone(2), 5000);
+        zone(2).forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(zone(2)).anyMatch(machine -> machine.host().diskState().getVouchable());
+        Vouches.giveToAll(stage.cluster);
+        assertServesWithout(zone(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9, 4000", "2, 12, 3000", "3, 24, 3000"})
     void twoZonesDieAndOneReturns(long seed, int servers, long gapMillis) {
         start(seed, servers);
         losePower(zone(1), gapMillis);

@@ -59,12 +59,14 @@ final class Answers {
     /**
      * Whether each report that has been recorded has reached a server that answers. A disk that has joined since this one
      * stopped has missed those reports, and one that has been replaced or given up may have been among their recorders.
+     *
+     * @param remembers whether a server that answers cannot have lost a report to an old copy of its own disk
      */
-    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart) {
+    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart, LongPredicate remembers) {
         Set<Long> listed = listedAtStart.stream().map(Server::getId).collect(toSet());
         Recorders recorders = new Recorders(holders.with(
                 listedAtStart.stream().filter(Answers::hasLeft).collect(toMap(Server::getId, Server::getZone))));
-        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node));
+        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node) || !remembers.test(node));
     }
 
     private static boolean hasLeft(Server server) {
@@ -85,8 +87,7 @@ final class Answers {
                 .toList();
         List<Long> silent = others.stream().filter(node -> !answers(node)).toList();
         boolean own = DiskPeers.votersOf(ground).anyMatch(node -> node == self);
-        LongPredicate hadParted = node -> parted.test(node) || reportsParting(self, node) || reportsParting(node, self);
-        boolean inDoubt = own && !silent.stream().allMatch(hadParted::test);
+        boolean inDoubt = own && !silent.stream().allMatch(node -> hadParted(node, parted));
         return silent.size() <= 1
                 && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
     }
@@ -99,6 +100,11 @@ final class Answers {
                                 .count()
                         != 1
                 || speakFor(home, suspect, parted);
+    }
+
+    /** Whether the node had parted from this server, by the word of the peers or the last report of either. */
+    boolean hadParted(long node, LongPredicate byPeers) {
+        return byPeers.test(node) || reportsParting(self, node) || reportsParting(node, self);
     }
 
     /** Whether the sender's last report says that it has parted from the other, and the other's shows no later meeting. */

@@ -101,6 +101,7 @@ public final class RollbackDetector {
     private final ForkGracePeriod gracePeriod;
     private final PairReporter reporter;
     private final PairRecords records;
+    private final Uptimes uptimes;
     private final long self;
     private final long boot;
     private final long syncsAtBoot;
@@ -179,6 +180,7 @@ public final class RollbackDetector {
         this.hearsay = new RelayedSyncCounts(saved.getHearsayList());
         this.reporter = new PairReporter(new ReporterOwner(), saved.getNode());
         this.records = new PairRecords(saved.getPairReportsList());
+        this.uptimes = new Uptimes(nowNanos);
         this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
@@ -471,6 +473,7 @@ public final class RollbackDetector {
                 testimonies.putIfAbsent(from, Testimony.getDefaultInstance());
             } else {
                 testimonies.put(from, batch.getTestimony());
+                uptimes.add(from, batch.getTestimony(), isFirstHand(batch.getTestimony()), nowNanos);
             }
             long reported = Answers.reportedSyncs(self, batch.getTestimony());
             if (verdict == Verdict.WAITING && reported > syncsAtBoot) {
@@ -519,6 +522,9 @@ public final class RollbackDetector {
                     .setTestimony(sightings.testimony(from, batch.getBoot()).toBuilder()
                             .setOutdated(verdict == Verdict.OUTDATED)
                             .addAllPairReports(batch.getUnconfirmed() ? records.about(from) : List.of()));
+            if (batch.getUnconfirmed() && owner.clusterVersion() >= Protocol.SINCE_0_5) {
+                sightings.addTimes(from, owner.batchTo(from, true).getTestimonyBuilder());
+            }
         }
         beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
         return true;
@@ -714,17 +720,29 @@ public final class RollbackDetector {
                 Maps.filterValues(ofPeers, testimony -> isCurrent(testimony, savedLagBeats) && stoppedWithIt(testimony))
                         .keySet());
         boolean lostPower = !stopped.isEmpty() && stopped.size() == ofPeers.size();
-        Set<Long> suspect = 2 * stopped.size() > ofPeers.size() ? Set.of() : stopped;
+        boolean mostStopped = 2 * stopped.size() > ofPeers.size();
+        Set<Long> suspect = mostStopped ? Set.of() : stopped;
         LongPredicate parted = node -> hadPartedFrom(List.of(node));
+        boolean siteStopped = mostStopped && ofPeers.keySet().stream().noneMatch(this::hasOutlivedThisDisk);
+        boolean mayHaveGoneOn = !siteStopped && !unheard.stream().allMatch(node -> answers.hadParted(node, parted));
+        LongPredicate remembers = node -> !mayHaveGoneOn || hasOutlivedThisDisk(node);
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
                 // After a loss of power there may be no map yet to count the holders by.
                 && (lostPower ? history.getPairReports() : history.getRecorders() == ownRecorders())
-                && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
+                && answers.includeEveryReport(owner.holders(), owner.listedAtStart(), remembers)
                 && !paired
                 && (lostPower
                         || (owner.holdsForAllGround(ground -> answers.speakFor(ground, suspect, parted))
                                 && owner.holdsForOwnHomes(home -> answers.speakForHome(home, suspect, parted))));
+    }
+
+    /** Whether the node knows of a time after this disk's end. If not, the two may have been set back together. */
+    private boolean hasOutlivedThisDisk(long node) {
+        Testimony testimony = testimonies.getOrDefault(node, Testimony.getDefaultInstance());
+        return testimony.getFirstHand()
+                || (isCurrent(testimony, savedLagBeats) && !stoppedWithIt(testimony))
+                || uptimes.ranThroughout(node);
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {

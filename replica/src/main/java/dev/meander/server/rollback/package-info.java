@@ -65,6 +65,11 @@
  * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
  * log, and no leader is elected without the entry.
  *
+ * <p>A recorder may be an old copy too, and have forgotten the report. So for (a) it counts as silent unless it has outlived this
+ * disk: it saw the server fall silent, or has run since before that ({@link dev.meander.server.rollback.Uptimes}). That is not
+ * asked in the cases of the limit below: the silent voters had parted from this server, or most peers that answer stopped with
+ * it and none outlived it.
+ *
  * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports end no pair with
  * that voter: recorders keep what it had said before, and that stands. The count that it had saved is still proof.
  *
