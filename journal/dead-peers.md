@@ -96,8 +96,7 @@ The price is six bytes in each batch, and one more reason to wait: the holders c
 - A write that was seen, but never acknowledged, could be lost, since the gate held back only the acknowledgement. It [now holds back the commit](bugs/a-seen-write-vanishes.md).
 - **A recorder that cannot write at all.** With a zone of six servers dead, a new pair needs all four others, and one such server stops writes to ranges that it has no part in. One that is only below
   its reserve still records. An acknowledgement from memory lost 60 writes above. A smaller quorum would make A and a dead zone one, so that no server could restart beside a dead zone.
-- **A recorder that is set back too.** Of five servers, A, B and a recorder are cut off and go on. B dies, and both other disks go back to the moment of the cut. The recorder answers without the report, A is confirmed, and 100 acknowledged
-  writes are missing (`HiddenWritesScenarioTest.theOnlyRecorderMayBeAnOldCopyToo`). Counting a recorder that stopped with A as silent should close it. But by the same count, one of two zones that died together would then wait for the other.
+- A recorder that was set back too made the cluster lose writes. It [now counts as silent](bugs/a-recorder-was-an-old-copy-too.md).
 - By argument, with no test: the holders change after the copy and then change back, so that the fingerprints agree. Or the receipt of a write that changed nothing is lost with the copy, and a duplicate of that write, still in the network, then takes effect.
 
 ## What still waits
@@ -107,6 +106,7 @@ The price is six bytes in each batch, and one more reason to wait: the holders c
 | A range had been acknowledging without C, then A and B die within 2 s of each other, and not all peers stop with them | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
 | A, B and C stop together, and most of A's peers do not | The three are cut off first, and C has not synced their last writes. |
 | A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
+| They are a quorum with those that may have stopped with A, as when two zones die together | Those record the reports, and are set back with A. |
 | The holders have changed since A's last beat | Those that recorded its pair have left, or B counted other holders. |
 | Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
 
