@@ -10,10 +10,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "credentials", description = "Make the certificates and tokens of a cluster beyond loopback.")
+@Command(
+        name = "credentials",
+        description = "Make the certificates and tokens of a cluster beyond loopback.",
+        subcommands = {GrantCommands.Grant.class, GrantCommands.Revoke.class, GrantCommands.Listing.class})
 final class CredentialsCommand extends Subcommand {
-    @Parameters(paramLabel = "DIR", description = "A new folder to hold them.")
-    private Path dir = Path.of("");
+    @Parameters(paramLabel = "DIR", arity = "0..1", description = "A new folder to hold them.")
+    private @Nullable Path given;
 
     @Option(
             names = "--host",
@@ -30,6 +33,10 @@ final class CredentialsCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
+        Path dir = given;
+        if (dir == null) {
+            throw new IllegalArgumentException("give a new folder for the credentials, or grant, revoke or grants");
+        }
         if (replaced == null) {
             Credentials.create(dir, hosts);
         } else {

@@ -33,6 +33,7 @@ import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.geo.Span;
 import dev.meander.geo.Tile;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Concurrently;
 import dev.meander.protocol.Filter;
@@ -40,8 +41,10 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -464,6 +467,22 @@ public final class AsyncClient implements AutoCloseable {
     /** After a bulk import: has the servers load it into memory, and gives how many replicas they have left to do. Repeat it until none. */
     public CompletableFuture<Integer> endImport() {
         return call((scope, done) -> new ImportEnd(done::accept).start(scope));
+    }
+
+    /** For a gateway: brings its copy of the grants up to date. */
+    public CompletableFuture<AccessGrants> renew(AccessGrants grants) {
+        return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
+            if (scope.cluster.feed.clusterVersion() < Protocol.SINCE_0_5) {
+                grants.learn(AccessTable.getDefaultInstance());
+                done.accept(grants);
+                return;
+            }
+            new ControlCall(scope, grants.renewal(), reply -> {
+                        grants.learn(reply.getAccess());
+                        done.accept(grants);
+                    })
+                    .resume();
+        }));
     }
 
     /** Sends any control request, through any server. */

@@ -92,6 +92,11 @@ public final class Feed {
         return in(Checks.valid(() -> new Box(south, west, north, east)));
     }
 
+    /** None means all. */
+    public Collection<String> namedLayers() {
+        return spec.layers();
+    }
+
     /** One of so many parts, from 0. An item's slice follows from its layer and id alone. Each slice gets every drop. */
     public Feed slice(int slice, int slices) {
         return with(new FeedSpec(spec.layers(), spec.area(), Export.slice(slice, slices)));

@@ -79,6 +79,11 @@ public final class Search {
         return with(spec.around(Checks.valid(() -> spec.centre.withRadius(radiusMeters))));
     }
 
+    /** None means all. */
+    public Collection<String> namedLayers() {
+        return spec.criteria.layers();
+    }
+
     /** Only these layers, of which there must be at least one. Without this call it searches all. */
     public Search layers(String... layers) {
         return layers(List.of(layers));

@@ -48,4 +48,9 @@ public final class Watch {
     public Watch after(String cursor) {
         return new Watch(spec, requireNonNull(cursor));
     }
+
+    /** None means all. */
+    public Collection<String> namedLayers() {
+        return spec.layers();
+    }
 }

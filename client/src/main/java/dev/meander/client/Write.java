@@ -207,6 +207,13 @@ public final class Write {
         return with(new Extras(extras.attributes(), extras.patch(), extras.where(), extras.ttlMillis(), false));
     }
 
+    /** Whether it has a condition on fields, or is answered with them. */
+    public boolean readsFields() {
+        Patch patch = spec.extras.patch();
+        return !spec.extras.where().isEmpty()
+                || (patch != null && !patch.getAdd().isEmpty());
+    }
+
     public String layer() {
         return spec.name.layer();
     }

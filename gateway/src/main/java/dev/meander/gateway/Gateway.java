@@ -2,6 +2,7 @@ package dev.meander.gateway;
 
 import dev.meander.client.AsyncClient;
 import dev.meander.gateway.common.AcceptQueue;
+import dev.meander.gateway.common.Backend;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Limits;
 import dev.meander.gateway.common.Metrics;
@@ -13,6 +14,7 @@ import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.TlsHandler;
+import dev.meander.protocol.AccessGrants;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -49,7 +51,7 @@ public final class Gateway implements AutoCloseable {
             EpollChannelOption.TCP_KEEPCNT, 3,
             EpollChannelOption.TCP_NOTSENT_LOWAT, 64L << 10);
 
-    private record Lane(NettyRuntime runtime, Worker worker) {}
+    private record Lane(NettyRuntime runtime, AsyncClient client, Worker worker) {}
 
     private final GatewayConfig config;
     private final Limits limits;
@@ -60,6 +62,9 @@ public final class Gateway implements AutoCloseable {
     private final NettyRuntime watchLoop;
 
     private final AsyncClient watcher;
+
+    private final AccessGrants grants = new AccessGrants();
+    private final @Nullable GrantRenewal renewal;
 
     private final Pauses pauses;
     private final AcceptQueue acceptQueue;
@@ -75,6 +80,10 @@ public final class Gateway implements AutoCloseable {
         this.watcher = CompletableFuture.supplyAsync(
                         () -> AsyncClient.on(watchLoop, watchLoop, config.client(), watchLoop::inLoop), watchLoop)
                 .join();
+        this.renewal = config.security().requiresToken()
+                ? CompletableFuture.supplyAsync(() -> new GrantRenewal(watchLoop, config.client(), grants), watchLoop)
+                        .join()
+                : null;
         this.pauses = new Pauses();
         this.acceptQueue = new AcceptQueue(acceptor.eventLoop(), pauses);
         var _ = acceptor.eventLoop()
@@ -121,8 +130,11 @@ public final class Gateway implements AutoCloseable {
                 .completeOnTimeout(null, 5, TimeUnit.SECONDS)
                 .join();
         watcher.close();
+        if (renewal != null) {
+            renewal.close();
+        }
         for (Lane lane : lanes) {
-            CompletableFuture.runAsync(lane.worker.client()::close, lane.runtime)
+            CompletableFuture.runAsync(lane.client::close, lane.runtime)
                     .thenRunAsync(() -> List.copyOf(lane.worker.connections()).forEach(Connection::reset), lane.runtime)
                     .join();
             lane.runtime.close();
@@ -156,11 +168,12 @@ public final class Gateway implements AutoCloseable {
             AsyncClient client = CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
                     .join();
             client.abandonChangesAt(pauses);
-            Worker worker = new Worker(runtime, client, watcher, config.security(), limits, metrics, pauses);
+            Backend backend = new Backend(client, watcher, config.security(), grants);
+            Worker worker = new Worker(runtime, backend, limits, metrics, pauses);
             long tickNanos = Pace.TICK.toNanos();
             var _ = runtime.eventLoop()
                     .scheduleWithFixedDelay(worker::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
-            lanes.add(new Lane(runtime, worker));
+            lanes.add(new Lane(runtime, client, worker));
         }
     }
 

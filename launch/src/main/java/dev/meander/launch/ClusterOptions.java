@@ -26,7 +26,7 @@ public final class ClusterOptions {
             names = "--credentials",
             paramLabel = "DIR",
             defaultValue = "${env:MEANDER_CREDENTIALS}",
-            description = "A read, write or admin folder of the cluster's credentials. Default: $MEANDER_CREDENTIALS.")
+            description = "A read, write or admin folder, or a grant's. Default: $MEANDER_CREDENTIALS.")
     private @Nullable Path credentials;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long one call may take. Default: 10.")
@@ -60,6 +60,10 @@ public final class ClusterOptions {
     /** A new client with the credentials given, and options changed from {@link #clientOptions}. */
     public MeanderClient connect(ClientOptions options) {
         return MeanderClient.connect(options, security());
+    }
+
+    public Optional<Path> credentials() {
+        return Optional.ofNullable(credentials);
     }
 
     public Security security() {

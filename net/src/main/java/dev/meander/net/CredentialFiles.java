@@ -1,8 +1,5 @@
 package dev.meander.net;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import dev.meander.protocol.Link.Access;
 import java.util.List;
 import java.util.Locale;
@@ -26,9 +23,5 @@ final class CredentialFiles {
 
     static String digestFile(Access access) {
         return folder(access) + ".sha256";
-    }
-
-    static byte[] digest(String token) {
-        return Hashing.sha256().hashString(token, UTF_8).asBytes();
     }
 }

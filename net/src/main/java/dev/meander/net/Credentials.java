@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link.Access;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -109,6 +110,12 @@ public final class Credentials {
         }
     }
 
+    /** Makes a client's folder for a token, which trusts the same authorities as another folder. */
+    public static void createClient(Path dir, Path like, String token) throws IOException {
+        String authorities = Files.readString(like.resolve(CredentialFiles.AUTHORITY));
+        writePrivate(folder(dir, authorities).resolve(CredentialFiles.TOKEN), token + "\n");
+    }
+
     private static String both(Path one, Path other, String file) throws IOException {
         return Files.readString(one.resolve(file)).strip() + "\n" + Files.readString(other.resolve(file));
     }
@@ -166,7 +173,7 @@ public final class Credentials {
             writePrivate(client.resolve(CredentialFiles.TOKEN), token + "\n");
             writePrivate(
                     node.resolve(CredentialFiles.digestFile(access)),
-                    HexFormat.of().formatHex(CredentialFiles.digest(token)) + "\n");
+                    HexFormat.of().formatHex(AccessGrants.digest(token)) + "\n");
         }
     }
 

@@ -6,7 +6,9 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import dev.meander.net.FrameReader.BadFrameException;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link.Access;
+import dev.meander.protocol.Principal;
 import dev.meander.wire.Failure;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,6 +28,7 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +131,7 @@ public final class Security {
         if (serving == null || token == null) {
             return null;
         }
-        byte[] digest = CredentialFiles.digest(token);
+        byte[] digest = AccessGrants.digest(token);
         Access granted = null;
         for (Map.Entry<Access, byte[]> known : serving.tokenDigests.entries()) {
             if (MessageDigest.isEqual(digest, known.getValue())) {
@@ -136,6 +139,15 @@ public final class Security {
             }
         }
         return granted;
+    }
+
+    /** Whom a token of the credentials or of a grant stands for, as of each time that it is asked. Null for any other. */
+    public @Nullable Supplier<Principal> bearerOf(@Nullable String token, AccessGrants grants) {
+        Access access = access(token);
+        if (access != null) {
+            return () -> Principal.of(access);
+        }
+        return token == null ? null : grants.bearerOf(token);
     }
 
     byte[] token() {
@@ -160,19 +172,22 @@ public final class Security {
         }
     }
 
-    Access admit(Channel channel, String token) throws BadFrameException {
-        if (!requiresToken()) {
-            return Access.PEER;
-        }
+    Supplier<Principal> admit(Channel channel, String token, AccessGrants grants) throws BadFrameException {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (!requiresToken() || (tls != null && showedCertificate(tls))) {
+            return () -> Principal.of(Access.PEER);
+        }
         if (tls == null) {
             throw new BadFrameException(Failure.Code.UNAUTHORIZED, "this server needs credentials: TLS and a token");
         }
-        Access access = showedCertificate(tls) ? Access.PEER : access(token);
-        if (access == null) {
+        if (grants.cannotJudge(token)) {
+            throw new BadFrameException(Failure.Code.UNAVAILABLE, AccessGrants.NOT_LOADED);
+        }
+        Supplier<Principal> bearer = bearerOf(token, grants);
+        if (bearer == null) {
             throw new BadFrameException(Failure.Code.UNAUTHORIZED, "the token is not one of this cluster's");
         }
-        return access;
+        return bearer;
     }
 
     /** Why a link failed, without the dump of its input that Netty puts in some messages. */

@@ -1,13 +1,11 @@
 package dev.meander.net;
 
-import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.meander.protocol.LogText;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +60,7 @@ public final class SlowCallLog {
 
     /** What is said of one call. Keys are constants; any value may be a caller's own text. */
     public static final class Line {
-        private static final int MAX_CHARS = 128;
         private static final int MAX_LAYERS = 4;
-
-        /** What could end the string or the line, drive a terminal, or hide or reorder the text around it. */
-        private static final Pattern UNSAFE = Pattern.compile("[\"\\\\\\p{C}\\p{Zl}\\p{Zp}]");
 
         private final StringBuilder json;
 
@@ -80,28 +74,18 @@ public final class SlowCallLog {
 
         /** Leaves out a text that is null or empty. */
         public Line add(String key, @Nullable String text) {
-            return text == null || text.isEmpty() ? this : field(key, quote(text));
+            return text == null || text.isEmpty() ? this : field(key, LogText.quote(text));
         }
 
         /** Names the first few that differ. */
         public Line layers(Stream<String> names) {
             List<String> some = names.distinct().limit(MAX_LAYERS).toList();
-            return field("layers", some.stream().map(Line::quote).collect(Collectors.joining(",", "[", "]")));
+            return field("layers", some.stream().map(LogText::quote).collect(Collectors.joining(",", "[", "]")));
         }
 
         private Line field(String key, String value) {
             json.append(",\"").append(key).append("\":").append(value);
             return this;
-        }
-
-        private static String quote(String text) {
-            return '"'
-                    + UNSAFE.matcher(Ascii.truncate(text, MAX_CHARS, "..."))
-                            .replaceAll(match -> Matcher.quoteReplacement(match.group()
-                                    .chars()
-                                    .mapToObj(unit -> "\\u%04x".formatted(unit))
-                                    .collect(Collectors.joining())))
-                    + '"';
         }
     }
 }

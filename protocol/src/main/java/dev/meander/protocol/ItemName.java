@@ -41,6 +41,12 @@ public final class ItemName implements Comparable<ItemName> {
         return new ItemName(bytes);
     }
 
+    /** Of any bytes. Empty, as no layer is, if they are too short. */
+    public static String layerOf(ByteString name) {
+        int end = 1 + (name.isEmpty() ? 0 : name.byteAt(0) & 0xFF);
+        return end > name.size() ? "" : name.substring(1, end).toStringUtf8();
+    }
+
     public static boolean isWellFormed(ByteString name) {
         int layer = name.isEmpty() ? 0 : name.byteAt(0) & 0xFF;
         int id = name.size() - 1 - layer;

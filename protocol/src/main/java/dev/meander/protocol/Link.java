@@ -9,6 +9,8 @@ public interface Link {
 
     /** What the other end has proved that it may do; each includes those before it. */
     enum Access {
+        /** Only what its {@link #principal} has been granted. */
+        GRANT,
         READ,
         WRITE,
         ADMIN,
@@ -27,6 +29,16 @@ public interface Link {
     }
 
     Access access();
+
+    /** Who is at the other end, as of now. */
+    default Principal principal() {
+        return Principal.of(access());
+    }
+
+    /** False where there are no credentials, so that everyone has a node's access. */
+    default boolean isAuthenticated() {
+        return true;
+    }
 
     /** Of the caller's {@link Protocol}: the newest that both ends have. A link within one process has no limit. */
     default int version() {

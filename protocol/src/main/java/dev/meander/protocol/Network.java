@@ -22,6 +22,11 @@ public interface Network {
         return this;
     }
 
+    /** The grants whose tokens it admits when it listens. The listener keeps them current. */
+    default AccessGrants grants() {
+        return new AccessGrants();
+    }
+
     /** Throws if the address cannot be bound. */
     void listen(String address, Link.Handler handler);
 

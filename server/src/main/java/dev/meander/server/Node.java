@@ -157,7 +157,7 @@ public final class Node {
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
-        this.cluster = new ClusterService(host, this::historySources);
+        this.cluster = new ClusterService(host, network.grants(), this::historySources);
         this.feeds = new HistoryService(shared, replicas, cluster::call);
         this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
@@ -303,7 +303,8 @@ public final class Node {
         };
     }
 
-    private void receive(Link link, Message message) {
+    private void receive(Link link, Message sent) {
+        Message message = Authorization.narrowed(link.principal(), sent);
         requestChecks.setCluster(shownCluster());
         if (shownCluster() == 0 && cluster.hearAsOutsider(link, message)) {
             return;

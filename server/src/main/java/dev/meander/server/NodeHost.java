@@ -17,6 +17,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.transport.Detour;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -283,6 +284,17 @@ final class NodeHost implements Host {
                 .orElse(false)) {
             lost.run();
         }
+    }
+
+    @Override
+    public AccessTable accessTable() {
+        return controlState().map(ControlState::access).orElse(AccessTable.getDefaultInstance());
+    }
+
+    @Override
+    public void confirmLead(Consumer<Boolean> leading) {
+        Runnable lost = () -> leading.accept(false);
+        controlLeader().ifPresentOrElse(leader -> leader.confirm(() -> leading.accept(true), lost), lost);
     }
 
     private Optional<ControlState> controlState() {

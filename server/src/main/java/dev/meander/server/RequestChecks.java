@@ -2,6 +2,7 @@ package dev.meander.server;
 
 import dev.meander.protocol.Link;
 import dev.meander.protocol.OldFields;
+import dev.meander.protocol.Principal;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
@@ -20,6 +21,7 @@ final class RequestChecks {
     private final CallMonitor monitor;
     private final int clockId;
     private final LargeReads largeReads;
+    private final DropLog drops = new DropLog();
     private volatile long cluster;
     private volatile boolean closed;
     private volatile Warmth warmth = Warmth.WARM;
@@ -56,7 +58,8 @@ final class RequestChecks {
                     largeReads.leave(readBytes);
                     monitor.answered(link, request, reply, arrivedNanos);
                 });
-        Message.Builder refusal = refusal(link, request, own);
+        Principal principal = link.principal();
+        Message.Builder refusal = refusal(link, principal, request, own);
         if (refusal == null && !fits) {
             services.counters().count(Counters.Event.QUERIES_OVERLOADED);
             refusal = Wire.failed(
@@ -64,13 +67,16 @@ final class RequestChecks {
         }
         if (refusal != null) {
             caller.accept(refusal);
+        } else if (request.hasDrop()) {
+            drops.admitted(request.getDrop(), principal.name(), link);
         }
         return refusal == null ? caller : null;
     }
 
-    private Message.@Nullable Builder refusal(Link link, Message request, long own) {
-        if (link.access().compareTo(accessFor(request)) < 0) {
-            return Wire.failed(Failure.Code.UNAUTHORIZED, "these credentials do not allow that");
+    private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own) {
+        Message.Builder denied = Authorization.refusal(principal, request);
+        if (denied != null) {
+            return denied;
         }
         if (request.getCluster() != own && request.getCluster() != 0 && own != 0) {
             return Wire.failed(Failure.Code.UNAUTHORIZED, "this server belongs to another cluster");
@@ -99,15 +105,6 @@ final class RequestChecks {
         }
         String excess = RequestLimits.excess(request);
         return excess == null ? null : Wire.failed(Failure.Code.TOO_LARGE, excess);
-    }
-
-    private static Link.Access accessFor(Message message) {
-        return switch (message.getBodyCase()) {
-            case WRITE, INSERT, END_IMPORT, DROP, BEGIN_RESTORE -> Link.Access.WRITE;
-            case RECOVERY -> Link.Access.ADMIN;
-            case STEP, UPTIME, DROP_STEP, PEER, SNAPSHOT -> Link.Access.PEER;
-            default -> Link.Access.READ;
-        };
     }
 
     void setCluster(long cluster) {

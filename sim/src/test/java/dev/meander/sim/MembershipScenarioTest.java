@@ -4,25 +4,17 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Span;
-import dev.meander.protocol.Link;
 import dev.meander.protocol.Wire;
-import dev.meander.server.cluster.ClusterService;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Failure;
-import dev.meander.wire.JoinRequest;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.Message;
-import dev.meander.wire.OrderBatch;
-import dev.meander.wire.Report;
-import dev.meander.wire.StatusRequest;
 import dev.meander.wire.WireKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -244,47 +236,5 @@ class MembershipScenarioTest extends Servers {
         layout.setSample(0, WireKey.newBuilder().setCell(-1));
         assertThat(ask(server, ControlRequest.newBuilder().setLayout(layout)).hasFailure())
                 .isTrue();
-    }
-
-    @Test
-    void eachRequestNeedsItsAccess() {
-        ClusterService service =
-                new ClusterService(cluster("a", 3).getFirst().node.host(), Set::of);
-        Map<ControlRequest.Builder, Link.Access> needs = Map.of(
-                ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()), Link.Access.READ,
-                ControlRequest.newBuilder().setLayout(LayoutRequest.getDefaultInstance()), Link.Access.WRITE,
-                ControlRequest.newBuilder().setDrain(DrainRequest.getDefaultInstance()), Link.Access.ADMIN,
-                ControlRequest.newBuilder().setJoin(JoinRequest.getDefaultInstance()), Link.Access.PEER,
-                ControlRequest.newBuilder().setReport(Report.getDefaultInstance()), Link.Access.PEER,
-                ControlRequest.newBuilder().setOrders(OrderBatch.getDefaultInstance()), Link.Access.PEER);
-        needs.forEach((request, needed) -> {
-            for (Link.Access access : Link.Access.values()) {
-                Caller caller = new Caller(access, new ArrayList<>());
-                service.handle(
-                        caller,
-                        Message.newBuilder()
-                                .setCall(1)
-                                .setControl(request.setDirect(true))
-                                .build());
-                assertThat(caller.got.stream()
-                                .anyMatch(reply -> reply.getFailure().getCode() == Failure.Code.UNAUTHORIZED))
-                        .isEqualTo(access.compareTo(needed) < 0);
-            }
-        });
-    }
-
-    private record Caller(Link.Access access, List<Message> got) implements Link {
-        @Override
-        public void send(Message message) {
-            got.add(message);
-        }
-
-        @Override
-        public boolean writable() {
-            return true;
-        }
-
-        @Override
-        public void close() {}
     }
 }

@@ -100,7 +100,7 @@ public final class BulkLoad {
         }
         scope.bePatient();
         scope.reword(error -> {
-            if (inserts.stream().noneMatch(Insert::mayHaveTakenEffect) || error.code() == ErrorCode.UNAUTHORIZED) {
+            if (inserts.stream().noneMatch(Insert::mayHaveTakenEffect)) {
                 return error;
             }
             scope.cluster.peers.stamps.doubted(stamp);

@@ -3,7 +3,9 @@ package dev.meander.server.cluster;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -14,7 +16,6 @@ import dev.meander.wire.Order;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.StatusRequest;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,11 +40,11 @@ public final class ClusterService {
     private int forwarded;
 
     /** @param historySources the nodes from which this server has yet to copy history, whose drains wait for that */
-    public ClusterService(Host host, Supplier<Set<Long>> historySources) {
+    public ClusterService(Host host, AccessGrants grants, Supplier<Set<Long>> historySources) {
         this.host = host;
         route = new ControlRoute(host, this::answerHere);
         stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
-        reporter = new Reporter(host, route, stalls, historySources);
+        reporter = new Reporter(host, route, stalls, new AccessFollower(grants, route), historySources);
         gossip = new Gossip(host);
         membership = new Membership(host, reporter::serversUp, gossip::isInTouch);
         reports = new ReportQueue(host.loop());
@@ -89,12 +90,12 @@ public final class ClusterService {
                         .build());
             }
         };
-        Link.Access needed = accessFor(request);
-        if (link.access().compareTo(needed) < 0) {
-            String what = request.getBodyCase() + " needs " + needed + " access";
-            reply.accept(failed(Failure.Code.UNAUTHORIZED, what.toLowerCase(Locale.ROOT)));
-        } else if (host.cluster() == 0) {
+        if (host.cluster() == 0) {
             reply.accept(failed(Failure.Code.UNAVAILABLE, host.self().getName() + " has not joined a cluster yet"));
+        } else if (request.hasAccess() && host.version().current() < Protocol.SINCE_0_5) {
+            reply.accept(failed(Failure.Code.INVALID, "grants need cluster version 3; run `meander upgrade`"));
+        } else if (request.getAccess().hasReplacement() && !link.isAuthenticated()) {
+            reply.accept(failed(Failure.Code.INVALID, "a cluster without credentials could enforce no grant"));
         } else if (request.hasOrders()) {
             execute(request.getOrders());
         } else if (request.getJoin().getCluster() != 0) {
@@ -108,15 +109,6 @@ public final class ClusterService {
         } else {
             forward(request, reply);
         }
-    }
-
-    private static Link.Access accessFor(ControlRequest request) {
-        return switch (request.getBodyCase()) {
-            case STATUS -> Link.Access.READ;
-            case LAYOUT -> Link.Access.WRITE;
-            case DRAIN, UPGRADE -> Link.Access.ADMIN;
-            case JOIN, REPORT, TIMELINE, ORDERS, BODY_NOT_SET -> Link.Access.PEER;
-        };
     }
 
     private void forward(ControlRequest request, Consumer<Message> reply) {

@@ -53,6 +53,7 @@ final class Controller {
     private final ClockSurvey clocks;
     private final WritableSurvey writable;
     private final Upgrade upgrade;
+    private final AccessKeeper access;
     private long queueEndNanos;
     private boolean loggingImport;
 
@@ -64,6 +65,7 @@ final class Controller {
         clocks = new ClockSurvey(host);
         writable = new WritableSurvey(host);
         upgrade = new Upgrade(host, roster, this::isDrained);
+        access = new AccessKeeper(host, roster);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
         statuses = new Statuses(host, roster, rangeTracker, planning::settled);
@@ -85,6 +87,7 @@ final class Controller {
             case STATUS -> statuses.answer(request.getStatus(), reply);
             case DRAIN -> drain(request.getDrain(), reply);
             case UPGRADE -> reply.accept(upgrade.answer());
+            case ACCESS -> access.answer(request.getAccess(), reply);
             case LAYOUT -> layout(request.getLayout(), reply);
             case TIMELINE -> timelines(request.getTimeline(), reply);
             case ORDERS, BODY_NOT_SET ->
@@ -133,6 +136,7 @@ final class Controller {
         }
         roster.heard(report);
         writable.heard(report);
+        access.heard(report);
         boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;
         upgrade.heard(report, timed);
         if (timed) {
@@ -141,6 +145,7 @@ final class Controller {
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setTime(clocks.answer())
                 .setEpoch(epoch)
+                .setAccessId(host.accessTable().getId())
                 .setWritable(writable.answer())
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))

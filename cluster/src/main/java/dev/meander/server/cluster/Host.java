@@ -7,6 +7,7 @@ import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.transport.Detour;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
@@ -122,4 +123,10 @@ public interface Host {
 
     /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
     void propose(Command.Builder command, Consumer<Boolean> applied);
+
+    /** Replicated like the roster. */
+    AccessTable accessTable();
+
+    /** Says whether this node has led the control range since the call, so that what that replicates is current. */
+    void confirmLead(Consumer<Boolean> leading);
 }

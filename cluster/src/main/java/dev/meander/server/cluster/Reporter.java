@@ -27,6 +27,7 @@ final class Reporter {
     private final Host host;
     private final ControlRoute route;
     private final Stalls stalls;
+    private final AccessFollower access;
     private final Supplier<Set<Long>> historySources;
     /** By range id: what the leader of this epoch is known to have. */
     private Map<Long, RangeHint> told = Map.of();
@@ -48,7 +49,8 @@ final class Reporter {
     /** Likewise its copy of the cluster time, if it had any. */
     private @Nullable TimeBounds kept;
 
-    Reporter(Host host, ControlRoute route, Stalls stalls, Supplier<Set<Long>> historySources) {
+    Reporter(Host host, ControlRoute route, Stalls stalls, AccessFollower access, Supplier<Set<Long>> historySources) {
+        this.access = access;
         this.historySources = historySources;
         this.stalls = stalls;
         this.host = host;
@@ -112,6 +114,7 @@ final class Reporter {
             report.addAllHistorySources(sources);
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report.setWritableNanos(host.writableNanos()));
+            access.describe(report);
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }
@@ -148,6 +151,7 @@ final class Reporter {
         meanWork = reply.getMeanWork();
         host.setCores(reply.getCores());
         host.learn(reply.getWritable());
+        access.heard(reply);
         if (reply.hasServer()) {
             host.map().learn(reply.getServer());
         }

@@ -5,6 +5,7 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.server.range.history.Lineage;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.ExpectedImport;
@@ -17,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The roster of servers, the bulk import that is expected, the timelines and the wall clocks' lead: all that the
+ * The roster of servers, the bulk import that is expected, the timelines, the grants and the wall clocks' lead: all that the
  * control range replicates. It has no rows, and never splits.
  */
 public final class ControlState implements RangeState {
@@ -26,11 +27,13 @@ public final class ControlState implements RangeState {
     private ExpectedImport expected;
     private ClockLead clockLead;
     private Lineage lineage;
+    private AccessTable access;
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
         expected = meta.getExpected();
         clockLead = meta.getClockLead();
+        access = meta.getAccess();
         lineage = new Lineage(meta.getTimelinesList());
         meta.getRosterList().forEach(this::put);
     }
@@ -47,6 +50,10 @@ public final class ControlState implements RangeState {
         return clockLead;
     }
 
+    public AccessTable access() {
+        return access;
+    }
+
     public Lineage lineage() {
         return lineage;
     }
@@ -55,6 +62,8 @@ public final class ControlState implements RangeState {
     public @Nullable Object apply(Command command, Changes changes) {
         if (command.hasClockLead()) {
             clockLead = command.getClockLead();
+        } else if (command.hasAccess()) {
+            access = command.getAccess().getReplaces() == access.getId() ? command.getAccess() : access;
         } else if (command.hasTimeline()) {
             lineage = lineage.reaching(command.getTimeline());
         } else if (!command.hasExpect()) {
@@ -87,6 +96,9 @@ public final class ControlState implements RangeState {
                 .addAllRoster(roster.values())
                 .setExpected(expected)
                 .addAllTimelines(lineage.timelines());
+        if (access.getId() != 0) {
+            meta.setAccess(access);
+        }
         return (clockLead.getTimeMs() == 0 ? meta : meta.setClockLead(clockLead)).build();
     }
 

@@ -1,7 +1,6 @@
 package dev.meander.gateway.common;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.net.TlsHandler;
@@ -189,12 +188,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
      * Every call that changes items starts here, and is refused if the connection is stale. The protocol must then close it,
      * since a caller that keeps it busy would keep it stale.
      */
-    public <T> CompletableFuture<T> change(Function<AsyncClient, CompletableFuture<T>> call) {
+    public <T> CompletableFuture<T> change(GuardedClient client, Function<GuardedClient, CompletableFuture<T>> call) {
         return isStale()
                 ? CompletableFuture.failedFuture(new MeanderException(
                         ErrorCode.UNAVAILABLE,
                         "the gateway was paused, and this request may have been given up meanwhile; send it again"))
-                : call.apply(worker.client());
+                : call.apply(client);
     }
 
     /** Answers what has been read, then closes. */

@@ -3,12 +3,9 @@ package dev.meander.gateway.common;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Item;
 import dev.meander.net.Security;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.Loop;
-import dev.meander.wire.ClusterStatus;
-import dev.meander.wire.ControlReply;
-import dev.meander.wire.ControlRequest;
-import dev.meander.wire.StatusRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,16 +19,13 @@ import java.util.function.IntSupplier;
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
- * @param watcher the one client, on a thread of its own, that runs the watches of all workers
  * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
  */
 public record Worker(
         Executor loop,
-        AsyncClient client,
-        AsyncClient watcher,
-        Security security,
+        Backend backend,
         Limits limits,
         Metrics metrics,
         IntSupplier pauses,
@@ -43,22 +37,13 @@ public record Worker(
         BackgroundQueue fences) {
     public Worker(
             Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics, IntSupplier pauses) {
-        this(loop, client, client, security, limits, metrics, pauses);
+        this(loop, new Backend(client, client, security, new AccessGrants()), limits, metrics, pauses);
     }
 
-    public Worker(
-            Loop loop,
-            AsyncClient client,
-            AsyncClient watcher,
-            Security security,
-            Limits limits,
-            Metrics metrics,
-            IntSupplier pauses) {
+    public Worker(Loop loop, Backend backend, Limits limits, Metrics metrics, IntSupplier pauses) {
         this(
                 loop,
-                client,
-                watcher,
-                security,
+                backend,
                 limits,
                 metrics,
                 pauses,
@@ -84,15 +69,9 @@ public record Worker(
     }
 
     /** Reads an item, in its turn. */
-    public CompletableFuture<Optional<Item>> get(String layer, String id, boolean withValue) {
+    public CompletableFuture<Optional<Item>> get(GuardedClient client, String layer, String id, boolean withValue) {
         return reads.run(
-                () -> withValue ? client.get(layer, id) : client.getWithoutValue(layer, id),
+                () -> client.get(layer, id, withValue),
                 found -> found.isPresent() ? found.get().value().length : 0);
-    }
-
-    public CompletableFuture<ClusterStatus> status(boolean withRanges) {
-        StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges);
-        return client.control(ControlRequest.newBuilder().setStatus(request).build())
-                .thenApply(ControlReply::getStatus);
     }
 }

@@ -66,7 +66,7 @@ final class AnswerStream {
                 .run(
                         () -> {
                             AnswerStream stream =
-                                    new AnswerStream(exchange, worker.client().stream(search), style, explain);
+                                    new AnswerStream(exchange, exchange.client().stream(search), style, explain);
                             stream.run();
                             return stream.begun;
                         },

@@ -31,7 +31,7 @@ final class EventStream {
     }
 
     static void send(Exchange exchange, Watch watch, boolean values) {
-        new EventStream(exchange, exchange.worker().watcher().watch(watch), values).proceed();
+        new EventStream(exchange, exchange.client().watch(watch), values).proceed();
     }
 
     private void proceed() {

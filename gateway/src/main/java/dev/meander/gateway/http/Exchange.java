@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
 import dev.meander.net.RemoteAddress;
@@ -32,10 +33,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ final class Exchange {
     private long startNanos = System.nanoTime();
     private @Nullable Target target;
     private @Nullable Route route;
+    private @Nullable GuardedClient client;
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
     private @Nullable Gzip gzip;
@@ -122,6 +125,15 @@ final class Exchange {
 
     Worker worker() {
         return connection.worker;
+    }
+
+    /** A public route has none. */
+    GuardedClient client() {
+        return requireNonNull(client);
+    }
+
+    <T> CompletableFuture<T> change(Function<GuardedClient, CompletableFuture<T>> call) {
+        return connection.change(client(), call);
     }
 
     Target target() {
@@ -284,6 +296,11 @@ final class Exchange {
     void fail(Throwable thrown) {
         Refusal refusal = Refusal.of(thrown);
         MeanderException error = refusal.error;
+        if (error.code() == ErrorCode.UNAUTHORIZED
+                && client != null
+                && !client.caller().isRevoked()) {
+            refusal = new Refusal(HttpResponseStatus.FORBIDDEN, error, Map.of());
+        }
         if (answered) {
             return;
         }
@@ -322,9 +339,8 @@ final class Exchange {
         route = connection.cors.isPreflight(request)
                 ? Route.PREFLIGHT
                 : Route.find(request.method(), target.segments());
-        boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
-                && local.getAddress().isLoopbackAddress();
-        Guard.check(request.headers(), host, route.access(), worker().security(), connection.cors, overLoopback);
+        Access needed = route.access();
+        client = needed == null ? null : Guard.admit(request.headers(), host, needed, connection);
         packedBody = route.takesBody() && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {

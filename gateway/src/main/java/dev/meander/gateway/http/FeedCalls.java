@@ -55,8 +55,7 @@ final class FeedCalls {
 
     private static void poll(Exchange exchange, Feed feed, long endNanos) {
         Duration wait = Duration.ofNanos(Math.clamp(endNanos - System.nanoTime(), 0, WAIT_STEP.toNanos()));
-        exchange.worker()
-                .client()
+        exchange.client()
                 .changes(feed.waitUpTo(wait))
                 .thenAccept(page -> {
                     if (page.changes().isEmpty()

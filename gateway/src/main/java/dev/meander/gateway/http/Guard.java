@@ -1,10 +1,13 @@
 package dev.meander.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.gateway.common.Backend;
 import dev.meander.gateway.common.Errors;
-import dev.meander.net.Security;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.protocol.Link.Access;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -12,10 +15,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Decides who may call: by token, and by keeping other sites' pages in the operator's browser out. */
 final class Guard {
@@ -40,36 +43,34 @@ final class Guard {
         return host;
     }
 
-    /** {@code needed} is null for what is public. */
-    static void check(
-            HttpHeaders headers,
-            String host,
-            @Nullable Access needed,
-            Security security,
-            Cors cors,
-            boolean overLoopback) {
-        if (needed == null) {
-            return;
-        }
-        if (security.requiresToken()) {
+    /** The way to the cluster for a request that is not public. Throws if its caller is not let in. */
+    static GuardedClient admit(HttpHeaders headers, String host, Access needed, HttpConnection connection) {
+        Backend backend = connection.worker.backend();
+        if (backend.requiresToken()) {
             // A browser never attaches a bearer token by itself, so the token is defence enough.
-            checkToken(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, security);
-        } else {
-            checkSite(headers, host, needed, cors, overLoopback);
+            return logIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""), needed, connection);
         }
+        boolean overLoopback = connection.channel.localAddress() instanceof InetSocketAddress local
+                && local.getAddress().isLoopbackAddress();
+        checkSite(headers, host, needed, connection.cors, overLoopback);
+        return requireNonNull(backend.logIn(null, connection.channel));
     }
 
-    private static void checkToken(String header, Access needed, Security security) {
+    private static GuardedClient logIn(String header, Access needed, HttpConnection connection) {
         if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw refusal("this gateway needs a token: send the header 'Authorization: Bearer TOKEN'");
         }
-        Access access = security.access(header.substring(BEARER.length()).strip());
-        if (access == null) {
+        GuardedClient client = connection
+                .worker
+                .backend()
+                .logIn(header.substring(BEARER.length()).strip(), connection.channel);
+        if (client == null) {
             throw refusal("the token is not one of this cluster's");
         }
-        if (access.compareTo(needed) < 0) {
+        if (needed != Access.READ && client.caller().isReadOnly()) {
             throw new Refusal(HttpResponseStatus.FORBIDDEN, ErrorCode.UNAUTHORIZED, "the token is read-only", Map.of());
         }
+        return client;
     }
 
     /** Browsers set these headers and pages cannot. Other programs send a fitting Host and neither of the rest. */

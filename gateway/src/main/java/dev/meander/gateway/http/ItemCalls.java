@@ -63,11 +63,13 @@ final class ItemCalls {
         ItemsJson.Style style = asked.style;
         exchange.reply(
                 SearchCalls.contentType(style),
-                exchange.worker().get(layer(target), id(target), style.values()).thenApply(found -> {
-                    Item item = asked.shown(found);
-                    exchange.requireRoom(style.values() ? item.value().length : 0);
-                    return ItemsJson.item(item, style);
-                }));
+                exchange.worker()
+                        .get(exchange.client(), layer(target), id(target), style.values())
+                        .thenApply(found -> {
+                            Item item = asked.shown(found);
+                            exchange.requireRoom(style.values() ? item.value().length : 0);
+                            return ItemsJson.item(item, style);
+                        }));
     }
 
     static void put(Exchange exchange) {
@@ -97,22 +99,19 @@ final class ItemCalls {
                 .map(folding)
                 .toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
-        exchange.reply(exchange.connection
-                .change(client -> client.batch(writes))
-                .thenApply(outcomes -> {
-                    outcomes.stream()
-                            .map(Outcome::error)
-                            .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
-                            .findFirst()
-                            .ifPresent(error -> exchange.setPartFailed(error.code()));
-                    Iterator<Outcome> sent = outcomes.iterator();
-                    return Json.batch(
-                            entries,
-                            entries.stream()
-                                    .map(entry ->
-                                            entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
-                                    .toList());
-                }));
+        exchange.reply(exchange.change(client -> client.batch(writes)).thenApply(outcomes -> {
+            outcomes.stream()
+                    .map(Outcome::error)
+                    .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
+                    .findFirst()
+                    .ifPresent(error -> exchange.setPartFailed(error.code()));
+            Iterator<Outcome> sent = outcomes.iterator();
+            return Json.batch(
+                    entries,
+                    entries.stream()
+                            .map(entry -> entry.write() == null ? new Outcome(0, false, entry.error()) : sent.next())
+                            .toList());
+        }));
     }
 
     private static CompletableFuture<Outcome> write(Exchange exchange, String op, WriteFields fields) {
@@ -132,7 +131,7 @@ final class ItemCalls {
         UnaryOperator<Write> folding = folding(target);
         target.refuseOthers();
         Write write = folding.apply(fields.toWrite(op, layer(target), id(target)));
-        return exchange.connection.change(client -> client.writeOrRead(write));
+        return exchange.change(client -> client.writeOrRead(write));
     }
 
     private static UnaryOperator<Write> folding(Target target) {

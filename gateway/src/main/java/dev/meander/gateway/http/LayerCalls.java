@@ -3,8 +3,8 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.base.Strings;
-import dev.meander.client.AsyncClient;
 import dev.meander.client.ItemPage;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import java.util.Objects;
@@ -18,7 +18,7 @@ final class LayerCalls {
 
     static void list(Exchange exchange) {
         exchange.target().refuseOthers();
-        exchange.reply(exchange.worker().client().layers().thenApply(Json::layers));
+        exchange.reply(exchange.client().layers().thenApply(Json::layers));
     }
 
     static void items(Exchange exchange) {
@@ -28,14 +28,10 @@ final class LayerCalls {
         String after = Strings.emptyToNull(target.optional("after"));
         ItemsJson.Style style = ItemCalls.style(target);
         target.refuseOthers();
-        AsyncClient client = exchange.worker().client();
+        GuardedClient client = exchange.client();
         CompletableFuture<ItemPage> read = exchange.worker()
                 .reads()
-                .run(
-                        () -> style.values()
-                                ? client.list(layer, limit, after)
-                                : client.listWithoutValues(layer, limit, after),
-                        LayerCalls::valueBytes);
+                .run(() -> client.list(layer, limit, after, style.values()), LayerCalls::valueBytes);
         exchange.reply(SearchCalls.contentType(style), read.thenApply(page -> {
             exchange.requireRoom(valueBytes(page));
             return ItemsJson.page(page, style);
@@ -52,7 +48,6 @@ final class LayerCalls {
             throw invalid("dropping a layer takes no body, and no condition");
         }
         String layer = exchange.target().segments().get(2);
-        exchange.reply(
-                exchange.connection.change(client -> client.dropLayer(layer)).thenApply(Json::dropped));
+        exchange.reply(exchange.change(client -> client.dropLayer(layer)).thenApply(Json::dropped));
     }
 }

@@ -2,7 +2,6 @@ package dev.meander.gateway.http;
 
 import com.google.common.collect.Streams;
 import dev.meander.client.Answer;
-import dev.meander.client.AsyncClient;
 import dev.meander.client.Cursor;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -12,6 +11,7 @@ import dev.meander.client.ReadResult;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.ParametersJson;
@@ -33,7 +33,7 @@ final class ManyReads {
     private record Get(ItemCalls.Asked asked, Result result) {}
 
     private final Exchange exchange;
-    private final AsyncClient client;
+    private final GuardedClient client;
     private final List<Get> gets = new ArrayList<>();
     private final List<Supplier<CompletableFuture<Void>>> calls = new ArrayList<>();
     private long bytes;
@@ -42,7 +42,7 @@ final class ManyReads {
 
     private ManyReads(Exchange exchange) {
         this.exchange = exchange;
-        this.client = exchange.worker().client();
+        this.client = exchange.client();
     }
 
     static void run(Exchange exchange) {
@@ -99,7 +99,7 @@ final class ManyReads {
                 .filter(get -> get.asked.style().values() == values)
                 .toList();
         List<ItemKey> keys = some.stream().map(get -> get.asked.key()).toList();
-        return (values ? client.getAll(keys) : client.getAllWithoutValues(keys))
+        return client.getAll(keys, values)
                 .thenAccept(found -> Streams.forEachPair(some.stream(), found.stream(), this::show));
     }
 

@@ -9,6 +9,8 @@ import dev.meander.gateway.common.Metrics;
 import dev.meander.gateway.common.Text;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.json.Json;
+import dev.meander.wire.AccessGrant.Right;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -23,20 +25,21 @@ final class OperatorCalls {
     static void status(Exchange exchange) {
         boolean withRanges = exchange.target().flag("ranges", true);
         exchange.target().refuseOthers();
-        exchange.reply(exchange.worker().status(withRanges).thenApply(Json::status));
+        exchange.reply(exchange.client().status(withRanges).thenApply(Json::status));
     }
 
     static void metrics(Exchange exchange) {
+        exchange.client().require(Right.READ, List.of());
         Worker worker = exchange.worker();
-        CompletableFuture<Boolean> pinged = worker.client().ping().handle((_, thrown) -> thrown == null);
+        CompletableFuture<Boolean> pinged = worker.backend().ping().handle((_, thrown) -> thrown == null);
         exchange.reply(
                 Metrics.CONTENT_TYPE,
-                soon(exchange, worker.status(true))
+                soon(exchange, exchange.client().status(true))
                         .handle((status, thrown) -> worker.metrics()
                                 .scrape(
                                         status,
                                         pinged.getNow(false),
-                                        worker.client().stageTimes())));
+                                        worker.backend().stageTimes())));
     }
 
     static void health(Exchange exchange) {
@@ -48,9 +51,9 @@ final class OperatorCalls {
         Worker worker = exchange.worker();
         exchange.reply(soon(
                         exchange,
-                        worker.client()
+                        worker.backend()
                                 .ready()
-                                .thenCompose(mapped -> worker.client().ping()))
+                                .thenCompose(mapped -> worker.backend().ping()))
                 .handle((_, thrown) -> {
                     if (thrown != null) {
                         throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway cannot reach the cluster");

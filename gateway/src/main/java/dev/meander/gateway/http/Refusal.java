@@ -18,7 +18,7 @@ final class Refusal extends RuntimeException {
         this(status, new MeanderException(code, message), fields);
     }
 
-    private Refusal(HttpResponseStatus status, MeanderException error, Map<String, String> fields) {
+    Refusal(HttpResponseStatus status, MeanderException error, Map<String, String> fields) {
         super(error.getMessage(), null, false, false);
         this.error = error;
         this.status = status;

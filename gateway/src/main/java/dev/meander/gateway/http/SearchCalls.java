@@ -51,7 +51,7 @@ final class SearchCalls {
     private static void count(Exchange exchange, Search area) {
         Search search = matching(exchange.target(), area);
         exchange.target().refuseOthers();
-        exchange.reply(exchange.worker().client().count(search).thenApply(Json::count));
+        exchange.reply(exchange.client().count(search).thenApply(Json::count));
     }
 
     static Search matching(Target target, Search area) {

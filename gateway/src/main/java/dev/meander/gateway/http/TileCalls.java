@@ -1,12 +1,12 @@
 package dev.meander.gateway.http;
 
 import com.google.common.primitives.Ints;
-import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.GridCell;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.Json;
 import dev.meander.geo.Box;
 import dev.meander.geo.Tile;
@@ -30,7 +30,7 @@ final class TileCalls {
         Search search = SearchCalls.matching(target, SearchCalls.edges(target));
         int zoom = whole("zoom", target.required("zoom"));
         target.refuseOthers();
-        exchange.reply(exchange.worker().client().grid(search, zoom).thenApply(Json::grid));
+        exchange.reply(exchange.client().grid(search, zoom).thenApply(Json::grid));
     }
 
     static void tile(Exchange exchange) {
@@ -39,7 +39,7 @@ final class TileCalls {
         Tile tile = tileOf(target.segments());
         Search search = SearchCalls.withConditions(target, searchOf(tile.box()).layers(layer));
         target.refuseOthers();
-        AsyncClient client = exchange.worker().client();
+        GuardedClient client = exchange.client();
         int zoom = Math.min(Tile.MAX_ZOOM, tile.zoom() + CELL_LEVELS);
         exchange.reply(TileWriter.TYPE, client.grid(search, zoom).thenCompose(all -> {
             // A box has all four of its edges, and a tile only two.

@@ -151,10 +151,10 @@ final class CommandDecoder extends ByteToMessageDecoder {
     }
 
     private void checkSize(long bytes) {
-        int limit = connection.access == null ? MAX_STRANGER_BYTES : MAX_COMMAND_BYTES;
+        int limit = connection.loggedIn == null ? MAX_STRANGER_BYTES : MAX_COMMAND_BYTES;
         if (commandBytes + bytes > limit) {
             throw invalid("a command is limited to " + limit + " bytes"
-                    + (connection.access == null ? " before AUTH" : ", counting 32 for each argument"));
+                    + (connection.loggedIn == null ? " before AUTH" : ", counting 32 for each argument"));
         }
     }
 

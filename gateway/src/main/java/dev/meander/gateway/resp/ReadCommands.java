@@ -74,7 +74,10 @@ final class ReadCommands {
     }
 
     static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {
-        return connection.worker.get(layer, member, false).thenApply(item -> item.map(Point::snapped));
+        return connection
+                .worker
+                .get(connection.client(), layer, member, false)
+                .thenApply(item -> item.map(Point::snapped));
     }
 
     private static CompletableFuture<Reply> each(

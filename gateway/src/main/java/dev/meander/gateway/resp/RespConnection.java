@@ -1,18 +1,18 @@
 package dev.meander.gateway.resp;
 
 import static dev.meander.gateway.common.Errors.invalid;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Connection;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.common.Worker;
 import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
-import dev.meander.protocol.Link.Access;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -38,7 +38,7 @@ public final class RespConnection extends Connection {
     final DropsInDoubt.OfConnection drops;
 
     @Nullable
-    Access access;
+    GuardedClient loggedIn;
 
     boolean resp3;
     String name = "";
@@ -59,7 +59,7 @@ public final class RespConnection extends Connection {
     private RespConnection(Worker worker, Channel channel, DropsInDoubt drops) {
         super(worker, channel);
         this.drops = drops.new OfConnection();
-        access = worker.security().access(null);
+        loggedIn = worker.backend().logIn(null, channel);
     }
 
     public static void serve(Worker worker, Channel channel, DropsInDoubt drops) {
@@ -67,14 +67,17 @@ public final class RespConnection extends Connection {
         connection.install(new CommandDecoder(connection));
     }
 
-    AsyncClient client() {
-        return worker.client();
+    boolean isLoggedIn() {
+        return loggedIn != null && !loggedIn.caller().isRevoked();
     }
 
-    @Override
-    public <T> CompletableFuture<T> change(Function<AsyncClient, CompletableFuture<T>> call) {
+    GuardedClient client() {
+        return requireNonNull(loggedIn);
+    }
+
+    <T> CompletableFuture<T> change(Function<GuardedClient, CompletableFuture<T>> call) {
         quitting |= isStale();
-        return super.change(call);
+        return change(client(), call);
     }
 
     /** Closes once every command so far has its reply, and ignores any that follow. */
@@ -106,6 +109,10 @@ public final class RespConnection extends Connection {
             fill(newSlot(), resp3, failure(e));
             return true;
         }
+        if (command.kind() == Command.Kind.GREETING && runningWeight > 0) {
+            // Those that run must end with the rights that they began with.
+            return false;
+        }
         int weight = command.isLocal() ? 0 : command.weight() + arguments.remaining();
         if (weight > 0 && runningWeight > 0 && !fitsBesideTheRunning(command, weight)) {
             return false;
@@ -126,7 +133,7 @@ public final class RespConnection extends Connection {
 
     @Override
     protected boolean mayIdle() {
-        return access != null && (!slots.isEmpty() || !holdsMemory());
+        return isLoggedIn() && (!slots.isEmpty() || !holdsMemory());
     }
 
     @Override
@@ -147,10 +154,10 @@ public final class RespConnection extends Connection {
         if (command.kind() == Command.Kind.GREETING) {
             return command;
         }
-        if (access == null) {
+        if (!isLoggedIn()) {
             throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOAUTH Authentication required.");
         }
-        if (command.kind() == Command.Kind.WRITE && access.compareTo(Access.WRITE) < 0) {
+        if (command.kind() == Command.Kind.WRITE && client().caller().isReadOnly()) {
             throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOPERM the token is read-only");
         }
         if (refused) {

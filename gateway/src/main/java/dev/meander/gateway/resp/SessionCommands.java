@@ -3,7 +3,7 @@ package dev.meander.gateway.resp;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import dev.meander.gateway.common.Errors;
-import dev.meander.protocol.Link.Access;
+import dev.meander.gateway.common.GuardedClient;
 import java.util.List;
 
 /** What clients send to set up and check a connection. */
@@ -32,7 +32,7 @@ final class SessionCommands {
                 throw Arguments.syntaxError();
             }
         }
-        if (connection.access == null) {
+        if (!connection.isLoggedIn()) {
             return out -> out.error("NOAUTH send HELLO 3 AUTH default TOKEN, or AUTH TOKEN first");
         }
         connection.name = name;
@@ -112,11 +112,11 @@ final class SessionCommands {
         if (withUser) {
             arguments.bytes();
         }
-        Access access = connection.worker.security().access(arguments.text());
-        if (access != null) {
-            connection.access = access;
+        GuardedClient client = connection.worker.backend().logIn(arguments.text(), connection.channel);
+        if (client != null) {
+            connection.loggedIn = client;
         }
-        return access != null;
+        return client != null;
     }
 
     private static String name(Arguments arguments) {

@@ -8,6 +8,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.wire.AccessGrant.Right;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -86,6 +87,7 @@ final class WriteCommands {
         // Checks every name before any is dropped.
         List<String> layers = arguments.rest(Arguments::key);
         layers.forEach(ReadCommands::everywhere);
+        connection.client().require(Right.DROP, layers);
         return count(
                 connection,
                 1,

@@ -51,7 +51,7 @@ final class Zscan {
 
     /** Ids whose hashes collide have no number between them, so they come together. */
     private CompletableFuture<Reply> read(String cursor) {
-        return connection.client().listWithoutValues(layer, count, cursor).thenCompose(page -> {
+        return connection.client().list(layer, count, cursor, false).thenCompose(page -> {
             page.items().forEach(this::add);
             String next = page.next().orElse("0");
             return Longs.tryParse(next) == null

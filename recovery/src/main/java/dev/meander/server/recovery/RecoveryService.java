@@ -334,7 +334,8 @@ public final class RecoveryService {
                     meta.setErasedDrop(Math.max(meta.getErasedDrop(), revive.getFloor()))
                             .setFloor(Math.max(meta.getFloor(), revive.getFloor()));
                 }
-                case CONTROL -> meta.addAllRoster(revive.getRosterList());
+                // An old copy may have grants that have been revoked since.
+                case CONTROL -> meta.addAllRoster(revive.getRosterList()).clearAccess();
                 case HOME -> {
                     if (!foundedAgain) {
                         meta.setMarkWhenLost(meta.getMark()).setForgottenDropWhenLost(meta.getForgottenDrop());

@@ -9,6 +9,15 @@ public final class AwaitMap extends Operation {
         this.then = then;
     }
 
+    /** Waits only if the cluster version is not known yet. */
+    public static void forVersion(Scope scope, Runnable then) {
+        if (scope.cluster.feed.clusterVersion() == 0) {
+            new AwaitMap(scope, then).resume();
+        } else {
+            then.run();
+        }
+    }
+
     @Override
     protected void advance() {
         if (cluster.feed.isWhole()) {

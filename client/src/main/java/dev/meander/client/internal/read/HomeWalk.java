@@ -68,10 +68,7 @@ final class HomeWalk {
             PageQueue<List<Item>> pages,
             Runnable onEnd) {
         this.scope = scope;
-        this.layers =
-                layers.size() <= RequestLimits.MAX_LAYERS && scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_5
-                        ? layers
-                        : Set.of();
+        this.layers = toName(scope, layers);
         this.since = since;
         this.wanted = wanted;
         homes.stream()
@@ -203,5 +200,12 @@ final class HomeWalk {
             fetches.remove(this);
             HomeWalk.this.advance();
         }
+    }
+
+    /** The layers, or none if a request to a home cannot name them. */
+    static Set<String> toName(Scope scope, Set<String> layers) {
+        return layers.size() <= RequestLimits.MAX_LAYERS && scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_5
+                ? layers
+                : Set.of();
     }
 }

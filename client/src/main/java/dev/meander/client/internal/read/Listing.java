@@ -4,6 +4,7 @@ import dev.meander.client.Item;
 import dev.meander.client.ItemPage;
 import dev.meander.client.MeanderException;
 import dev.meander.client.ReadResult;
+import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -61,7 +62,7 @@ public final class Listing {
     }
 
     public void start() {
-        list(start);
+        AwaitMap.forVersion(scope, () -> list(start));
     }
 
     private void list(ListCursor cursor) {

@@ -142,6 +142,7 @@ public final class Locate extends Operation {
     /** An insert waits in the server's queue, so one that was sent again until the timeout would leave its whole batch in doubt. */
     private boolean isTurnedAway(Failure failure) {
         return failure.getCode() == Failure.Code.STALE_STAMP
+                || failure.getCode() == Failure.Code.UNAUTHORIZED
                 || (failure.getCode() == Failure.Code.OVERLOADED
                         && !mayHaveTakenEffect()
                         && nanosLeft() < cluster.map.failover().stallNanos());

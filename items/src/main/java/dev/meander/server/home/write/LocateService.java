@@ -276,7 +276,16 @@ public final class LocateService {
     }
 
     private static void count(HomeState state, LocateRequest request, LocateReply.Builder reply) {
-        if (request.getCountLayers()) {
+        if (request.getCountLayers() && request.getOnlyLayersCount() > 0) {
+            request.getOnlyLayersList().stream()
+                    .sorted()
+                    .distinct()
+                    .map(layer -> LayerTotal.newBuilder()
+                            .setLayer(layer)
+                            .setCount(state.counts().of(layer)))
+                    .filter(total -> total.getCount() > 0)
+                    .forEach(reply::addLayers);
+        } else if (request.getCountLayers()) {
             listLayers(state.counts(), request.getAfter(), reply);
         }
         if (!request.getCountLayer().isEmpty()) {

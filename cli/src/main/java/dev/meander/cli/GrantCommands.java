@@ -1,0 +1,144 @@
+package dev.meander.cli;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import dev.meander.client.Grants;
+import dev.meander.client.MeanderClient;
+import dev.meander.net.Credentials;
+import dev.meander.wire.AccessGrant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code credentials}. */
+final class GrantCommands {
+    private GrantCommands() {}
+
+    @Command(name = "grant", description = "Make a client's folder that is good only for some layers.")
+    static final class Grant extends ClientCommand {
+        @Parameters(paramLabel = "NAME", description = "What logs and metrics call its bearer.")
+        private String name = "";
+
+        @Option(names = "--layers", split = ",", paramLabel = "LAYER", description = "Exact names.")
+        private List<String> layers = List.of();
+
+        @Option(names = "--layer", paramLabel = "LAYER", description = "One more, whose name may hold commas.")
+        private List<String> whole = List.of();
+
+        @Option(
+                names = "--allow",
+                split = ",",
+                required = true,
+                paramLabel = "RIGHT",
+                description = "Any of read, write and drop. None implies another.")
+        private List<String> allowed = List.of();
+
+        @Option(
+                names = "--out",
+                paramLabel = "DIR",
+                description = "The new folder. Default: NAME, beside the admin folder.")
+        private @Nullable Path out;
+
+        @Override
+        public Integer call() throws IOException {
+            List<AccessGrant.Right> rights = allowed.stream().map(Grant::right).toList();
+            Path admin = cluster.credentials()
+                    .orElseThrow(() -> new IllegalArgumentException("give the admin folder with --credentials;"
+                            + " a cluster without credentials lets everyone do everything, and can have no grants"));
+            Path folder = out != null ? out : admin.toAbsolutePath().normalize().resolveSibling(name);
+            if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
+                throw new IllegalArgumentException(
+                        folder + " exists, and credentials are never overwritten; remove it, or give --out");
+            }
+            try (MeanderClient client = cluster.connect()) {
+                Grants grants = new Grants(client);
+                String token = grants.grant(
+                        name, Stream.concat(layers.stream(), whole.stream()).toList(), rights);
+                try {
+                    Credentials.createClient(folder, admin, token);
+                } catch (IOException e) {
+                    grants.revoke(name);
+                    throw e;
+                }
+            }
+            if (json) {
+                terminal().printJson(ImmutableMap.of("name", name, "folder", folder.toString()));
+            } else {
+                terminal().print(folder.toString());
+            }
+            return Exit.OK;
+        }
+
+        private static AccessGrant.Right right(String word) {
+            if (!List.of("read", "write", "drop").contains(word)) {
+                throw new IllegalArgumentException("--allow takes read, write and drop, not '" + word + "'");
+            }
+            return AccessGrant.Right.valueOf(Ascii.toUpperCase(word));
+        }
+    }
+
+    @Command(name = "revoke", description = "End a grant, on open connections too.")
+    static final class Revoke extends ClientCommand {
+        @Parameters(paramLabel = "NAME", description = "The grant's.")
+        private String name = "";
+
+        @Override
+        public Integer call() {
+            try (MeanderClient client = cluster.connect()) {
+                List<String> silent = new Grants(client).revoke(name);
+                if (!silent.isEmpty()) {
+                    terminal()
+                            .say(
+                                    "Not heard from: " + String.join(", ", silent)
+                                            + ". A server that is running, but cut off, honours the token until it is back in touch.");
+                }
+                if (json) {
+                    terminal().printJson(ImmutableMap.of("revoked", name, "silent", silent));
+                } else {
+                    terminal().print("Revoked " + name + ".");
+                }
+            }
+            return Exit.OK;
+        }
+    }
+
+    @Command(name = "grants", description = "List the grants, with their rights and layers.")
+    static final class Listing extends ClientCommand {
+        @Override
+        public Integer call() {
+            try (MeanderClient client = cluster.connect()) {
+                List<AccessGrant> grants = new Grants(client).list();
+                if (json) {
+                    terminal()
+                            .printJson(Map.of(
+                                    "grants",
+                                    grants.stream().map(Listing::fields).toList()));
+                } else {
+                    grants.forEach(grant -> terminal()
+                            .print(grant.getName() + "\t" + String.join(",", rights(grant)) + "\t"
+                                    + Terminal.visible(String.join(",", grant.getLayersList()))));
+                }
+            }
+            return Exit.OK;
+        }
+
+        private static Map<String, Object> fields(AccessGrant grant) {
+            return ImmutableMap.of(
+                    "name", grant.getName(), "allow", rights(grant), "layers", List.copyOf(grant.getLayersList()));
+        }
+
+        private static List<String> rights(AccessGrant grant) {
+            return grant.getRightsList().stream()
+                    .map(right -> Ascii.toLowerCase(right.name()))
+                    .toList();
+        }
+    }
+}

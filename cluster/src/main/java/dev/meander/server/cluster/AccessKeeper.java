@@ -1,0 +1,74 @@
+package dev.meander.server.cluster;
+
+import static dev.meander.server.cluster.Replies.answered;
+import static dev.meander.server.cluster.Replies.failed;
+
+import dev.meander.protocol.AccessGrants;
+import dev.meander.wire.AccessReply;
+import dev.meander.wire.AccessRequest;
+import dev.meander.wire.AccessTable;
+import dev.meander.wire.Command;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.Report;
+import dev.meander.wire.Server;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Gives out and replaces the table of grants, on the control range's leader. */
+final class AccessKeeper {
+    private final Host host;
+    private final Roster roster;
+
+    /** By node: the id of the table that it enforces. One that has none admits no grant. */
+    private final Map<Long, Long> reported = new HashMap<>();
+
+    AccessKeeper(Host host, Roster roster) {
+        this.host = host;
+        this.roster = roster;
+    }
+
+    void heard(Report report) {
+        reported.compute(report.getServer().getId(), (_, _) -> report.hasAccessId() ? report.getAccessId() : null);
+    }
+
+    void answer(AccessRequest request, Consumer<Message> reply) {
+        Consumer<Boolean> give = leading -> reply.accept(
+                leading
+                        ? answered(ControlReply.newBuilder().setAccess(table(request)))
+                        : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader"));
+        if (request.hasReplacement()) {
+            try {
+                AccessGrants.check(request.getReplacement());
+            } catch (IllegalArgumentException e) {
+                reply.accept(failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+                return;
+            }
+            host.propose(Command.newBuilder().setAccess(request.getReplacement()), give);
+        } else if (request.hasKnown()
+                && request.getKnown() == host.accessTable().getId()) {
+            reply.accept(answered(ControlReply.newBuilder().setAccess(AccessReply.getDefaultInstance())));
+        } else {
+            // A deposed leader's table might bring back a grant that the caller knows to be revoked.
+            host.confirmLead(give);
+        }
+    }
+
+    private AccessReply.Builder table(AccessRequest request) {
+        AccessTable table = host.accessTable();
+        AccessReply.Builder reply = AccessReply.newBuilder().setTable(table);
+        if (request.hasKnown()) {
+            return reply;
+        }
+        for (Roster.Heard heard : roster.lastHeard()) {
+            Server server = heard.server();
+            if (!Objects.equals(reported.get(server.getId()), table.getId())) {
+                var _ = roster.isSilent(server) ? reply.addSilent(server.getName()) : reply.addBehind(server.getName());
+            }
+        }
+        return reply;
+    }
+}

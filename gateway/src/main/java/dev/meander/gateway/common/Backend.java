@@ -1,0 +1,55 @@
+package dev.meander.gateway.common;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ClientStage;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.net.Security;
+import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Principal;
+import dev.meander.protocol.StageTimes;
+import io.netty.channel.Channel;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's way to the cluster. Its clients have a node's rights, so it lends them only inside a {@link GuardedClient}. */
+public final class Backend {
+    private final AsyncClient client;
+    private final AsyncClient watcher;
+    private final Security security;
+    private final AccessGrants grants;
+
+    /** @param watcher the one client, on a thread of its own, that runs the watches of all workers */
+    public Backend(AsyncClient client, AsyncClient watcher, Security security, AccessGrants grants) {
+        this.client = client;
+        this.watcher = watcher;
+        this.security = security;
+        this.grants = grants;
+    }
+
+    public boolean requiresToken() {
+        return security.requiresToken();
+    }
+
+    /** Null for a token that is wrong, or missing where one is required. Throws if that cannot be told yet. */
+    public @Nullable GuardedClient logIn(@Nullable String token, Channel channel) {
+        if (token != null && requiresToken() && grants.cannotJudge(token)) {
+            throw new MeanderException(ErrorCode.UNAVAILABLE, AccessGrants.NOT_LOADED);
+        }
+        Supplier<Principal> bearer = security.bearerOf(token, grants);
+        return bearer == null ? null : new GuardedClient(client, watcher, bearer, channel);
+    }
+
+    public CompletableFuture<Void> ready() {
+        return client.ready();
+    }
+
+    public CompletableFuture<Void> ping() {
+        return client.ping();
+    }
+
+    public StageTimes<ClientStage> stageTimes() {
+        return client.stageTimes();
+    }
+}

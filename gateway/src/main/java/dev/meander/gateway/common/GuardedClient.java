@@ -1,0 +1,221 @@
+package dev.meander.gateway.common;
+
+import com.google.common.collect.Maps;
+import dev.meander.client.Answer;
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ChangePage;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Feed;
+import dev.meander.client.GridCell;
+import dev.meander.client.Item;
+import dev.meander.client.ItemKey;
+import dev.meander.client.ItemPage;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Pages;
+import dev.meander.client.ReadResult;
+import dev.meander.client.Search;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchPage;
+import dev.meander.client.Write;
+import dev.meander.net.RemoteAddress;
+import dev.meander.protocol.LogText;
+import dev.meander.protocol.Principal;
+import dev.meander.wire.AccessGrant.Right;
+import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.StatusRequest;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The calls of {@link AsyncClient}, within the rights that one caller has at the time of each. Servers see only the gateway,
+ * whose requests and watches serve many callers at once, so this is where a gateway enforces grants.
+ */
+public final class GuardedClient {
+    private static final Logger LOG = LoggerFactory.getLogger(GuardedClient.class);
+
+    private final AsyncClient client;
+    private final AsyncClient watcher;
+    private final Supplier<Principal> bearer;
+    private final Channel channel;
+
+    GuardedClient(AsyncClient client, AsyncClient watcher, Supplier<Principal> bearer, Channel channel) {
+        this.client = client;
+        this.watcher = watcher;
+        this.bearer = bearer;
+        this.channel = channel;
+    }
+
+    public Principal caller() {
+        return bearer.get();
+    }
+
+    public CompletableFuture<Outcome> write(Write write) {
+        return unless(whyNot(write), () -> client.write(write));
+    }
+
+    /** A conflict has the item only for a caller that may read it. */
+    public CompletableFuture<Outcome> writeOrRead(Write write) {
+        return caller().may(Right.READ, write.layer())
+                ? unless(whyNot(write), () -> client.writeOrRead(write))
+                : write(write);
+    }
+
+    /** Refused as a whole if any write is. */
+    public CompletableFuture<List<Outcome>> batch(List<Write> writes) {
+        String reason = null;
+        for (int i = 0; reason == null && i < writes.size(); i++) {
+            reason = whyNot(writes.get(i));
+        }
+        return unless(reason, () -> client.batch(writes));
+    }
+
+    public CompletableFuture<Long> dropLayer(String layer) {
+        Principal caller = caller();
+        return unless(caller.whyNot(Right.DROP, List.of(layer)), () -> {
+            LOG.info(
+                    "Drop of the layer {} asked for by {} at {}",
+                    LogText.quote(layer),
+                    caller.name(),
+                    RemoteAddress.of(channel));
+            return client.dropLayer(layer);
+        });
+    }
+
+    /** For a command of several calls, so that it is not refused halfway. */
+    public void require(Right right, Collection<String> layers) {
+        String reason = caller().whyNot(right, layers);
+        if (reason != null) {
+            throw refusal(reason);
+        }
+    }
+
+    public CompletableFuture<Optional<Item>> get(String layer, String id, boolean withValue) {
+        return read(List.of(layer), () -> withValue ? client.get(layer, id) : client.getWithoutValue(layer, id));
+    }
+
+    /** Each key is refused by itself. */
+    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys, boolean withValues) {
+        Principal caller = caller();
+        List<ItemKey> allowed =
+                keys.stream().filter(key -> caller.may(Right.READ, key.layer())).toList();
+        return (withValues ? client.getAll(allowed) : client.getAllWithoutValues(allowed)).thenApply(found -> {
+            Iterator<ReadResult<Optional<Item>>> next = found.iterator();
+            List<ReadResult<Optional<Item>>> results = new ArrayList<>(keys.size());
+            for (ItemKey key : keys) {
+                String reason = caller.whyNot(Right.READ, List.of(key.layer()));
+                results.add(reason == null ? next.next() : new ReadResult<>(null, refusal(reason)));
+            }
+            return results;
+        });
+    }
+
+    public CompletableFuture<Answer> search(Search search) {
+        return read(search.namedLayers(), () -> client.search(search));
+    }
+
+    public Pages<Answer> stream(Search search) {
+        return pages(search.namedLayers(), () -> client.stream(search));
+    }
+
+    public CompletableFuture<Long> count(Search search) {
+        return read(search.namedLayers(), () -> client.count(search));
+    }
+
+    public CompletableFuture<Long> count(String layer) {
+        return read(List.of(layer), () -> client.count(layer));
+    }
+
+    public CompletableFuture<List<GridCell>> grid(Search search, int zoom) {
+        return read(search.namedLayers(), () -> client.grid(search, zoom));
+    }
+
+    /** Those that the caller may read. */
+    public CompletableFuture<SortedMap<String, Long>> layers() {
+        Principal caller = caller();
+        return unless(
+                caller.rights().contains(Right.READ) ? null : caller.mayNot("read"),
+                () -> client.layers().thenApply(all -> Maps.filterKeys(all, layer -> caller.may(Right.READ, layer))));
+    }
+
+    public CompletableFuture<ItemPage> list(String layer, int limit, @Nullable String after, boolean withValues) {
+        return read(
+                List.of(layer),
+                () -> withValues ? client.list(layer, limit, after) : client.listWithoutValues(layer, limit, after));
+    }
+
+    public CompletableFuture<ChangePage> changes(Feed feed) {
+        return read(feed.namedLayers(), () -> stillReadable(feed.namedLayers(), client.changes(feed)));
+    }
+
+    /** Its pages come on another thread. */
+    public Pages<WatchPage> watch(Watch watch) {
+        return pages(watch.namedLayers(), () -> watcher.watch(watch));
+    }
+
+    public CompletableFuture<ClusterStatus> status(boolean withRanges) {
+        StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges);
+        return client.control(ControlRequest.newBuilder().setStatus(request).build())
+                .thenApply(ControlReply::getStatus);
+    }
+
+    private @Nullable String whyNot(Write write) {
+        return caller().whyNotWrite(write.layer(), write.readsFields());
+    }
+
+    /** Throws if it is refused from the start. */
+    private <T> Pages<T> pages(Collection<String> layers, Supplier<Pages<T>> open) {
+        require(Right.READ, layers);
+        Pages<T> pages = open.get();
+        if (caller().layers() == null) {
+            return pages;
+        }
+        return new Pages<>() {
+            @Override
+            public CompletableFuture<Optional<T>> next() {
+                return stillReadable(layers, pages.next()).whenComplete((_, thrown) -> {
+                    if (thrown != null) {
+                        pages.close();
+                    }
+                });
+            }
+
+            @Override
+            public void close() {
+                pages.close();
+            }
+        };
+    }
+
+    /** For what may come long after the call, when the grant has been revoked. */
+    private <T> CompletableFuture<T> stillReadable(Collection<String> layers, CompletableFuture<T> result) {
+        return result.thenApply(value -> {
+            require(Right.READ, layers);
+            return value;
+        });
+    }
+
+    private <T> CompletableFuture<T> read(Collection<String> layers, Supplier<CompletableFuture<T>> call) {
+        return unless(caller().whyNot(Right.READ, layers), call);
+    }
+
+    private static <T> CompletableFuture<T> unless(@Nullable String reason, Supplier<CompletableFuture<T>> call) {
+        return reason == null ? call.get() : CompletableFuture.failedFuture(refusal(reason));
+    }
+
+    private static MeanderException refusal(String reason) {
+        return new MeanderException(ErrorCode.UNAUTHORIZED, reason, false);
+    }
+}

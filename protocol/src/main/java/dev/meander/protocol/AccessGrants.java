@@ -1,0 +1,122 @@
+package dev.meander.protocol;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessReply;
+import dev.meander.wire.AccessRequest;
+import dev.meander.wire.AccessTable;
+import dev.meander.wire.ControlRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A server's or a gateway's copy of the cluster's grants. One thread renews it, a request at a time, and any may read it. */
+public final class AccessGrants {
+    /** Lets a process that has no copy yet tell a token to try again with from a wrong one. */
+    public static final String TOKEN_PREFIX = "grant_";
+
+    public static final String NOT_LOADED = "the grants have yet to be read from the control range";
+
+    public static final Duration GATEWAY_RENEWAL = Duration.ofMillis(250);
+
+    private static final int MAX_GRANTS = 1000;
+    private static final int MAX_TABLE_BYTES = 256 << 10;
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+    private record Copy(long id, Map<ByteString, Principal> byDigest) {}
+
+    private volatile @Nullable Copy copy;
+
+    public static byte[] digest(String token) {
+        return Hashing.sha256().hashString(token, UTF_8).asBytes();
+    }
+
+    /** Throws {@link IllegalArgumentException} unless a cluster may have this table. */
+    public static void check(AccessTable table) {
+        checkArgument(
+                table.getGrantsCount() <= MAX_GRANTS && table.getSerializedSize() <= MAX_TABLE_BYTES,
+                "a cluster can have %s grants, of %s KiB in all",
+                MAX_GRANTS,
+                MAX_TABLE_BYTES >> 10);
+        checkArgument(table.getId() != 0 && table.getId() != table.getReplaces(), "a changed table needs a new id");
+        Set<Object> seen = new HashSet<>();
+        for (AccessGrant grant : table.getGrantsList()) {
+            check(grant);
+            checkArgument(seen.add(grant.getName()) && seen.add(grant.getDigest()), "two grants share a name or token");
+        }
+    }
+
+    private static void check(AccessGrant grant) {
+        checkArgument(
+                NAME.matcher(grant.getName()).matches(),
+                "a grant's name is up to 64 letters, digits, '_', '.' and '-', and begins with a letter or digit");
+        checkArgument(!Principal.isReserved(grant.getName()), "the name %s is reserved", grant.getName());
+        checkArgument(
+                grant.getRightsCount() > 0 && !grant.getRightsList().contains(AccessGrant.Right.UNRECOGNIZED),
+                "a grant allows one or more of read, write and drop");
+        checkArgument(
+                grant.getLayersCount() > 0 && grant.getLayersCount() <= RequestLimits.MAX_LAYERS,
+                "a grant has from 1 to %s layers",
+                RequestLimits.MAX_LAYERS);
+        checkArgument(
+                grant.getLayersList().asByteStringList().stream()
+                        .allMatch(layer -> !layer.isEmpty() && layer.size() <= ItemName.MAX_LAYER_BYTES),
+                "a layer's name has from 1 to %s bytes",
+                ItemName.MAX_LAYER_BYTES);
+        checkArgument(
+                !grant.getLayersList().contains(LayerNames.RESTORE),
+                "the layer %s is for restores alone",
+                LayerNames.RESTORE);
+    }
+
+    /** Whether nothing can be said of the token yet. */
+    public boolean cannotJudge(String token) {
+        return copy == null && token.startsWith(TOKEN_PREFIX);
+    }
+
+    /** Whom the token stands for, as of each time that it is asked. Null if it is no grant's now. */
+    public @Nullable Supplier<Principal> bearerOf(String token) {
+        ByteString digest = ByteString.copyFrom(digest(token));
+        return find(digest).isRevoked() ? null : () -> find(digest);
+    }
+
+    private Principal find(ByteString digest) {
+        Copy now = copy;
+        return now == null ? Principal.REVOKED : now.byDigest.getOrDefault(digest, Principal.REVOKED);
+    }
+
+    /** Of the table; null until it has one. */
+    public @Nullable Long id() {
+        Copy now = copy;
+        return now == null ? null : now.id;
+    }
+
+    public ControlRequest renewal() {
+        Long id = id();
+        AccessRequest.Builder request = AccessRequest.newBuilder();
+        return ControlRequest.newBuilder()
+                .setAccess(id == null ? request : request.setKnown(id))
+                .build();
+    }
+
+    public void learn(AccessReply reply) {
+        if (reply.hasTable()) {
+            learn(reply.getTable());
+        }
+    }
+
+    public void learn(AccessTable table) {
+        copy = new Copy(
+                table.getId(),
+                table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)));
+    }
+}
