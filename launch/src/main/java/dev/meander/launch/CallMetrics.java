@@ -3,7 +3,9 @@ package dev.meander.launch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.meander.gateway.common.UsageMetrics;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
@@ -11,9 +13,7 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
-import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
-import dev.meander.wire.Write;
 import dev.meander.wire.WriteReply;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -21,6 +21,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -55,12 +56,14 @@ final class CallMetrics {
 
     private final SlowCallLog slowCalls;
     private final Counter refusals;
+    private final UsageMetrics usage;
 
     /** Looked up once, since a search by label would cost more than the observation. */
     private final Map<Call, DistributionDataPoint> latencies = new EnumMap<>(Call.class);
 
     CallMetrics(PrometheusRegistry registry, SlowCallLog slowCalls) {
         this.slowCalls = slowCalls;
+        usage = new UsageMetrics("meander_server_", registry);
         Histogram latency = ServerMetrics.seconds("request", "Time from reading a request to sending its reply")
                 .labelNames("call")
                 .register(registry);
@@ -94,6 +97,9 @@ final class CallMetrics {
 
     private void record(Call call, Link link, Message request, Message reply, long nanos) {
         requireNonNull(latencies.get(call)).observe(nanos / 1e9);
+        if (call != Call.STEP) {
+            usage.record(link.principal().name(), layersOf(request), nanos);
+        }
         String outcome = reply.hasFailure() ? count(call, reply.getFailure()) : count(reply.getWriteReply());
         slowCalls.record(call.label, nanos, line -> {
             line.add("outcome", outcome).add("caller", link.remoteAddress());
@@ -129,10 +135,10 @@ final class CallMetrics {
         switch (request.getBodyCase()) {
             case QUERY -> describe(request.getQuery(), line);
             case FETCH ->
-                line.layers(layersOf(request.getFetch().getPlacesList().stream().map(Place::getName)))
+                line.layers(layersOf(request).stream().filter(layer -> !layer.isEmpty()))
                         .add("items", request.getFetch().getPlacesCount());
             case WRITE ->
-                line.layers(layersOf(request.getWrite().getWritesList().stream().map(Write::getName)))
+                line.layers(layersOf(request).stream().filter(layer -> !layer.isEmpty()))
                         .add("items", request.getWrite().getWritesCount());
             case LOCATE -> line.layers(layersOf(request.getLocate()));
             default -> {}
@@ -148,6 +154,17 @@ final class CallMetrics {
         if (query.getLimit() != 0) {
             line.add("limit", Integer.toUnsignedLong(query.getLimit()));
         }
+    }
+
+    private static List<String> layersOf(Message request) {
+        return switch (request.getBodyCase()) {
+            case FETCH ->
+                Lists.transform(request.getFetch().getPlacesList(), place -> ItemName.layerOf(place.getName()));
+            case WRITE ->
+                Lists.transform(request.getWrite().getWritesList(), write -> ItemName.layerOf(write.getName()));
+            case LOCATE -> layersOf(request.getLocate()).toList();
+            default -> request.getQuery().getLayersList();
+        };
     }
 
     private static Stream<String> layersOf(LocateRequest request) {

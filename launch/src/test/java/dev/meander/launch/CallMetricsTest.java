@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Principal;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.wire.Failure;
@@ -27,7 +28,9 @@ import org.junit.jupiter.api.Test;
 class CallMetricsTest {
     private static final long NOW = 2_000_000_000;
     private static final Link LINK = (Link) Proxy.newProxyInstance(
-            Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> "10.0.0.9:51");
+            Link.class.getClassLoader(),
+            new Class<?>[] {Link.class},
+            (_, method, _) -> method.getName().equals("principal") ? Principal.of(Link.Access.READ) : "10.0.0.9:51");
 
     private final List<String> lines = new ArrayList<>();
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -51,6 +54,7 @@ class CallMetricsTest {
                         "meander_server_request_seconds_bucket{call='query',le='0.001'} 0",
                         "meander_server_request_seconds_bucket{call='query',le='0.0025'} 1",
                         "meander_server_request_seconds_count{call='query'} 2",
+                        "meander_server_usage_calls_total{caller='read',layer='bikes'} 2",
                         "meander_server_slow_calls_total 1")
                 .doesNotContain("cancelled");
         assertThat(lines).containsExactly("""

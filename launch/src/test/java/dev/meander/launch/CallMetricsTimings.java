@@ -2,6 +2,7 @@ package dev.meander.launch;
 
 import dev.meander.net.SlowCallLog;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Principal;
 import dev.meander.server.base.CallMonitor;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
@@ -16,8 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Prints what the metrics add to a query. Runs only when named: {@code -Dtest=CallMetricsTimings}. */
 class CallMetricsTimings {
     private static final int CALLS = 10_000_000;
-    private static final Link UNUSED =
-            (Link) Proxy.newProxyInstance(Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
+    private static final Link READER = (Link) Proxy.newProxyInstance(
+            Link.class.getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> Principal.of(Link.Access.READ));
 
     private final CallMonitor monitor =
             new CallMetrics(new PrometheusRegistry(), new SlowCallLog(Duration.ofDays(1))).monitor(System::nanoTime);
@@ -43,7 +44,7 @@ class CallMetricsTimings {
         long arrivedNanos = System.nanoTime();
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         for (int i = 0; i < CALLS; i++) {
-            monitor.answered(UNUSED, request, reply, arrivedNanos);
+            monitor.answered(READER, request, reply, arrivedNanos);
         }
         return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before) / (double) CALLS;
     }

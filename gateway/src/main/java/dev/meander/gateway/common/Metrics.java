@@ -51,6 +51,8 @@ public final class Metrics {
             .withoutExemplars()
             .register(registry);
 
+    public final UsageMetrics usage = new UsageMetrics("meander_gateway_", registry);
+
     private final SlowCallLog slowCalls;
 
     public Metrics(Limits limits, SlowCallLog slowCalls) {

@@ -398,6 +398,9 @@ final class Exchange {
         ErrorCode outcome = error == null ? partFailed : error;
         worker().metrics()
                 .record("http", route == null ? "unknown" : route.name(), outcome, startNanos, this::describeCall);
+        if (client != null) {
+            worker().metrics().usage.record(client.caller().name(), layers, System.nanoTime() - startNanos);
+        }
         layers = List.of();
         closeIfDue();
         connection.advance();

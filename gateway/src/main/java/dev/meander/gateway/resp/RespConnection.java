@@ -4,6 +4,7 @@ import static dev.meander.gateway.common.Errors.invalid;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Strings;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
@@ -15,6 +16,7 @@ import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -192,6 +194,10 @@ public final class RespConnection extends Connection {
                                     error == null ? null : error.code(),
                                     startNanos,
                                     line -> describe(arguments, line));
+                    if (!command.isLocal()) {
+                        List<String> layer = List.of(Strings.nullToEmpty(arguments.firstKey()));
+                        worker.metrics().usage.record(client().caller().name(), layer, System.nanoTime() - startNanos);
+                    }
                     fill(slot, version3, error == null ? reply : failure(error));
                     advance();
                     return null;
