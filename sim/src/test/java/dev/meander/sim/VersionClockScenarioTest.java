@@ -65,6 +65,18 @@ class VersionClockScenarioTest {
     }
 
     @Test
+    void aWriteInDoubtLetsOtherItemsLoadPacked() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        restartUnderAWrite(stage, _ -> {});
+
+        assertThat(loadNow(stage, Edit.put(bike(2), stage.town.place())).saved())
+                .isTrue();
+        assertThat(stage.leader(bike(2).stored().homeKey()).node().counters())
+                .containsEntry("items_inserted_in_bulk", 1L);
+    }
+
+    @Test
     void aWriteInDoubtDoesNotUndoItsClientsLaterLoad() {
         Stage stage = new Stage(1, 3, Map.of());
         stage.put(bike(1), stage.town.place());

@@ -10,6 +10,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -76,6 +77,7 @@ final class Insert {
             WriteSpec write = item.write;
             PackedItems.put(packed, write.name, write.lat, write.lon, write.extras.attributes(), write.value);
         }
+        List<ItemName> names = items.stream().map(item -> item.write.name).toList();
         WriteSpec first = items.get(0).write;
         Route home = scope.cluster.map.route(first.name.homeKey());
         ask(
@@ -83,7 +85,7 @@ final class Insert {
                         .setItems(UnsafeByteOperations.unsafeWrap(packed.array()))
                         .setId(scope.cluster.loop.random().nextLong())
                         .setStamp(stamp)
-                        .setDoubt(scope.cluster.peers.stamps.highestWriteDoubt())
+                        .setDoubt(scope.cluster.peers.stamps.highestWriteDoubt(names))
                         .setRestore(first.version)
                         .setHomeEpoch(
                                 home == null ? 0 : Ids.epochOf(home.range().getGeneration())),

@@ -26,7 +26,7 @@ public final class Stamps {
 
     /** What all threads of a client know of its calls that have ended in doubt. */
     public static final class Shared {
-        private final AtomicLong highestWrite = new AtomicLong();
+        private final WritesInDoubt writes = new WritesInDoubt();
 
         /** Bulk inserts have too many items to list, so each counts as a write of any item, until it has left the network. */
         private final AtomicLong highestInsert = new AtomicLong();
@@ -53,12 +53,12 @@ public final class Stamps {
 
     /** No write of any of the client's threads that has ended in doubt has a higher stamp. */
     public long highestDoubt() {
-        return Math.max(highestWriteDoubt(), highestInsertDoubt());
+        return Math.max(shared.writes.highest(), highestInsertDoubt());
     }
 
-    /** Likewise, of ordinary writes alone. 0 if there is none. */
-    public long highestWriteDoubt() {
-        return shared.highestWrite.get();
+    /** Likewise, of the ordinary writes of these items alone. 0 if there is none. */
+    public long highestWriteDoubt(List<ItemName> names) {
+        return shared.writes.highest(names);
     }
 
     /** Likewise, of the bulk inserts that may be in the network. */
@@ -124,7 +124,7 @@ public final class Stamps {
 
     /** A write has ended, and may yet take effect. */
     public void doubted(ItemName name, long itsClient, long stamp) {
-        shared.highestWrite.accumulateAndGet(stamp, Math::max);
+        shared.writes.add(name, stamp);
         doubts.remove(name);
         doubts.put(name, new Doubt(itsClient, stamp, loop.nanos()));
         if (doubts.size() > MAX_DOUBTS) {
@@ -142,7 +142,7 @@ public final class Stamps {
 
     /** Writes of unknown items have ended, and may yet take effect. */
     public void doubtAll() {
-        shared.highestWrite.accumulateAndGet(last, Math::max);
+        shared.writes.addOfAnyItem(last);
         keptUntilNanos = loop.nanos() + IN_NETWORK_NANOS;
     }
 
