@@ -4,9 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
-import dev.meander.client.Write;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Before an import, has the cluster split and place its ranges while they are still empty, and so cheap to move. Such
@@ -24,9 +22,8 @@ public final class Layout {
 
     /** May return while the cluster is still at it, since loading is safe meanwhile. */
     public static void prepare(MeanderClient client, Sample sample) {
-        List<Write> places = sample.entries().stream().map(Sample.Entry::place).toList();
         long patienceNanos = Math.min(PATIENCE_PER_ITEM.toNanos() * sample.items(), MAX_PATIENCE.toNanos());
-        boolean done = client.layOut(places, sample.items(), sample.bytes());
+        boolean done = client.layOut(sample.places(), sample.items(), sample.bytes());
         long startNanos = System.nanoTime();
         while (!done && System.nanoTime() - startNanos < patienceNanos) {
             Uninterruptibles.sleepUninterruptibly(POLL);

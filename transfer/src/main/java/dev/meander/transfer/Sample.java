@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import dev.meander.client.Write;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongToIntFunction;
 
 /**
  * A uniform sample of a file's rows, from which the cluster lays out its ranges before an import.
@@ -21,7 +23,11 @@ import java.util.SplittableRandom;
  * @param items about how many rows the whole file has
  */
 public record Sample(List<Entry> entries, long items) {
-    public static final int SIZE = 30_000;
+    private static final int MIN_SIZE = 30_000;
+    private static final int MAX_SIZE = 4_000_000;
+
+    /** A range of the default size then has over 100 entries, which tell its size to within a tenth. */
+    private static final int ITEMS_PER_ENTRY = 500;
 
     /** A smaller file is read whole in under a second. */
     static final long MIN_SEEK_BYTES = 32 << 20;
@@ -29,11 +35,21 @@ public record Sample(List<Entry> entries, long items) {
     private static final int PROBE_BYTES = 4096;
     private static final int HEAD_BYTES = 1 << 16;
 
-    /** A row without its value, which may be large. */
-    public record Entry(Write place, int bytes) {
+    /** Where a row is, and its size. There may be millions. */
+    public record Entry(double lat, double lon, int bytes) {
         public static Entry of(Row row) {
-            return new Entry(Write.put(row.layer(), row.id(), row.lat(), row.lon(), new byte[0]), row.bytes());
+            return new Entry(row.lat(), row.lon(), row.bytes());
         }
+    }
+
+    /** How many entries a layout for so many items needs. */
+    public static int sizeFor(long items) {
+        return Math.clamp(items / ITEMS_PER_ENTRY, MIN_SIZE, MAX_SIZE);
+    }
+
+    /** A view of the entries as puts, of which only the positions count. */
+    public List<Write> places() {
+        return Lists.transform(entries, entry -> Write.put("sample", "sample", entry.lat, entry.lon, new byte[0]));
     }
 
     /** About how many bytes of names and values the whole file has. */
@@ -51,28 +67,68 @@ public record Sample(List<Entry> entries, long items) {
         return quick.isPresent() ? quick.get() : byReading(file, options);
     }
 
+    /** The count is not known until the end, so it draws both a fixed number of rows and a fixed share of them. */
     static Sample byReading(Path file, ReadOptions options) throws IOException {
-        List<Entry> kept = new ArrayList<>();
-        SplittableRandom random = new SplittableRandom(1);
-        long[] seen = {0};
+        Reservoir number = new Reservoir(MIN_SIZE);
+        Reservoir share = new Reservoir(MAX_SIZE);
+        SplittableRandom random = new SplittableRandom(2);
         try (InputStream bytes = Files.newInputStream(file)) {
             ItemReader.read(file.toString(), bytes, options, Report.NOBODY, row -> {
-                long slot = random.nextLong(++seen[0]);
-                if (kept.size() < SIZE) {
-                    kept.add(Entry.of(row));
-                } else if (slot < SIZE) {
-                    kept.set((int) slot, Entry.of(row));
+                number.offer(row);
+                if (random.nextInt(ITEMS_PER_ENTRY) == 0) {
+                    share.offer(row);
                 }
             });
         }
-        return new Sample(kept, seen[0]);
+        return new Sample(share.seen > MIN_SIZE ? share.kept : number.kept, number.seen);
+    }
+
+    private static final class Reservoir {
+        final List<Entry> kept = new ArrayList<>();
+        long seen;
+        private final SplittableRandom random = new SplittableRandom(1);
+        private final int size;
+
+        Reservoir(int size) {
+            this.size = size;
+        }
+
+        void offer(Row row) {
+            long slot = random.nextLong(++seen);
+            if (kept.size() < size) {
+                kept.add(Entry.of(row));
+            } else if (slot < size) {
+                kept.set((int) slot, Entry.of(row));
+            }
+        }
+    }
+
+    /** Empty if lines turn out not to be rows. */
+    static Optional<Sample> bySeeking(Path file, ReadOptions options) throws IOException {
+        return bySeeking(file, options, Sample::sizeFor);
+    }
+
+    /** The first pass tells how many rows there are, and further ones probe evenly between its points. */
+    static Optional<Sample> bySeeking(Path file, ReadOptions options, LongToIntFunction sizeFor) throws IOException {
+        Optional<Sample> first = probe(file, options, 0);
+        if (first.isEmpty()) {
+            return first;
+        }
+        List<Entry> entries = new ArrayList<>(first.get().entries);
+        int passes = Math.ceilDiv(sizeFor.applyAsInt(first.get().items), MIN_SIZE);
+        for (int pass = 1; pass < passes; pass++) {
+            probe(file, options, (double) pass / passes).ifPresent(more -> entries.addAll(more.entries));
+        }
+        return Optional.of(new Sample(entries, first.get().items));
     }
 
     /**
      * Makes a small file of the real one's first lines, for its header, and of lines from all over it. Each is the line
-     * after a point, since the line at a point is more often a long one. Empty if lines turn out not to be rows.
+     * after a point, since the line at a point is more often a long one.
+     *
+     * @param shift of the points, as a share of the distance between them
      */
-    static Optional<Sample> bySeeking(Path file, ReadOptions options) throws IOException {
+    private static Optional<Sample> probe(Path file, ReadOptions options, double shift) throws IOException {
         StringBuilder small = new StringBuilder();
         long size = Files.size(file);
         long headLines;
@@ -86,8 +142,8 @@ public record Sample(List<Entry> entries, long items) {
                     .forEach(line -> small.append(line).append('\n'));
             headLines = lines.size();
             headLength = small.length();
-            for (int i = 0; i < SIZE; i++) {
-                String block = read(in, size / SIZE * i, PROBE_BYTES);
+            for (int i = 0; i < MIN_SIZE; i++) {
+                String block = read(in, (long) ((i + shift) * size / MIN_SIZE), PROBE_BYTES);
                 int start = block.indexOf('\n') + 1;
                 int end = block.indexOf('\n', start) + 1;
                 if (end > 0 && isWhole(block.substring(start, end))) {
@@ -104,7 +160,7 @@ public record Sample(List<Entry> entries, long items) {
             return Optional.empty();
         }
         rows.removeIf(row -> row.line() <= headLines);
-        return rows.size() < SIZE * 0.9
+        return rows.size() < MIN_SIZE * 0.9
                 ? Optional.empty()
                 : Optional.of(new Sample(
                         rows.stream().map(Entry::of).toList(), size * taken / (small.length() - headLength)));

@@ -26,10 +26,23 @@ class SampleTest {
             assertThat(sample.items()).isCloseTo(200_000, withPercentage(3));
             assertThat(sample.bytes()).isCloseTo(200_000 * 62, withPercentage(3));
             assertThat(sample.entries().stream()
-                            .filter(entry -> Integer.parseInt(entry.place().id()) < 50_000)
+                            .filter(entry -> entry.lat() == 1)
                             .count())
                     .isCloseTo(sample.entries().size() / 4, withPercentage(5));
         }
+    }
+
+    @Test
+    void aLargerSampleIsOfOtherRows(@TempDir Path dir) throws IOException {
+        StringBuilder text = new StringBuilder("id,lat,lon\n");
+        for (int i = 0; i < 300_000; i++) {
+            text.append("a,0.%06d,0\n".formatted(i));
+        }
+        Path file = Files.writeString(dir.resolve("a.csv"), text);
+        Sample sample =
+                Sample.bySeeking(file, ReadOptions.DEFAULTS, _ -> 90_000).orElseThrow();
+        assertThat(sample.entries().stream().distinct().count()).isCloseTo(90_000, withPercentage(1));
+        assertThat(sample.items()).isCloseTo(300_000, withPercentage(1));
     }
 
     @Test

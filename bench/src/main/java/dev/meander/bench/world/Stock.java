@@ -10,7 +10,9 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.Row;
+import dev.meander.transfer.Sample;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -33,7 +35,7 @@ public final class Stock {
     /** Homes grow in number with the items, and so must the districts of a large world in size. */
     private static final int LARGE_WORLD_DISTRICTS = 10_000;
 
-    private static final int SAMPLE_SIZE = 200_000;
+    private static final int MIN_SAMPLE = 200_000;
     private static final Duration LAYOUT_PATIENCE = Duration.ofMinutes(10);
     private static final Duration SHARD_PATIENCE = Duration.ofMinutes(30);
     // A prime above any number of districts, so its multiples visit each once.
@@ -110,16 +112,17 @@ public final class Stock {
                     () -> marker("layout").isPresent());
             return;
         }
-        int size = (int) Math.min(SAMPLE_SIZE, world.items());
-        List<Row> sample = new SplittableRandom(world.seed())
-                .longs(size, 0, world.items())
-                .mapToObj(this::put)
-                .toList();
-        long bytes = sample.stream()
-                .mapToLong(row -> row.layer().length() + row.id().length() + row.value().length)
-                .sum();
+        long size = Math.min(Math.max(MIN_SAMPLE, Sample.sizeFor(world.items())), world.items());
+        Sample sample = new Sample(
+                Arrays.stream(new SplittableRandom(world.seed())
+                                .longs(size, 0, world.items())
+                                .toArray())
+                        .parallel()
+                        .mapToObj(item -> Sample.Entry.of(put(item)))
+                        .toList(),
+                world.items());
         MeanderClient client = clients.getFirst();
-        if (!client.layOut(sample.stream().map(Row::write).toList(), world.items(), bytes / size * world.items())) {
+        if (!client.layOut(sample.places(), sample.items(), sample.bytes())) {
             await("the ranges to be laid out", LAYOUT_PATIENCE, () -> Layout.isDone(client));
         }
         mark("layout", "done");

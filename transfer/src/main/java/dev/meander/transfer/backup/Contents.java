@@ -167,8 +167,9 @@ public final class Contents {
     /** Names are hashed into parts, so the first few are a uniform sample. Every machine draws the same. */
     Sample sample() throws IOException {
         List<Sample.Entry> entries = new ArrayList<>();
-        for (int part = 0; part < parts() && entries.size() < Sample.SIZE; part++) {
-            long stride = Math.max(1, items(part) / Sample.SIZE);
+        int size = Sample.sizeFor(items());
+        for (int part = 0; part < parts() && entries.size() < size; part++) {
+            long stride = Math.max(1, items(part) / size);
             read(part, row -> {
                 if (row.line() % stride == 0) {
                     entries.add(Sample.Entry.of(row));

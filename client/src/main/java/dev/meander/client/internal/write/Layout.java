@@ -6,7 +6,6 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LayoutRequest;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /** Describes a bulk import to the cluster. */
 public final class Layout {
@@ -20,16 +19,16 @@ public final class Layout {
         }
         LayoutRequest.Builder request =
                 LayoutRequest.newBuilder().setItems(items).setBytes(bytes);
-        int count = Math.min(MAX_SAMPLE, sample.size());
-        LongStream.Builder cells = LongStream.builder();
+        long[] cells = sample.stream()
+                .filter(write -> !write.delete)
+                .mapToLong(write -> Geo.cell(write.lat, write.lon))
+                .sorted()
+                .toArray();
+        // Thinned after sorting, a large sample keeps its precision: the keys that are sent are its quantiles.
+        int count = Math.min(MAX_SAMPLE, cells.length);
         for (int i = 0; i < count; i++) {
-            WriteSpec write = sample.get((int) ((long) i * sample.size() / count));
-            if (!write.delete) {
-                cells.add(Geo.cell(write.lat, write.lon));
-            }
+            request.addSample(Wire.of(new Key(cells[(int) ((long) i * cells.length / count)], 0)));
         }
-        // Sorting here spares the server's event loop.
-        cells.build().sorted().forEach(cell -> request.addSample(Wire.of(new Key(cell, 0))));
         return request.build();
     }
 }
