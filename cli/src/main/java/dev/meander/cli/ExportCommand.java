@@ -42,7 +42,9 @@ final class ExportCommand extends ClientCommand {
             description = "Only this layer; may be repeated. Default: all.")
     private List<String> layers = new ArrayList<>();
 
-    @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name, or csv.")
+    @Option(
+            names = "--format",
+            description = "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name, or csv.")
     private @Nullable Format format;
 
     private static final long FEW_BYTES = 8 << 20;

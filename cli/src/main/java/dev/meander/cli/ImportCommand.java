@@ -51,7 +51,9 @@ final class ImportCommand extends ClientCommand implements Report {
             description = "For every row, unless --layer-column is given. Default: the file's, or default.")
     private @Nullable String layer;
 
-    @Option(names = "--format", description = "csv, tsv, geojson or jsonl. Default: by the file's name and content.")
+    @Option(
+            names = "--format",
+            description = "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name and content.")
     private @Nullable Format format;
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252. Default: UTF-8.")
@@ -112,10 +114,15 @@ final class ImportCommand extends ClientCommand implements Report {
     @Option(names = "--print", description = "A dry run that prints the items it would save, as JSON Lines.")
     private boolean print;
 
+    @Option(names = "--all-bad-rows", description = "Report every bad row, and not only the first 20 of each kind.")
+    private boolean allBadRows;
+
     @Option(names = "--no-layout", description = "Do not split and place ranges in advance.")
     private boolean noLayout;
 
     private final Map<Field, String> columns = new EnumMap<>(Field.class);
+    private final Complaints complaints =
+            new Complaints(text -> terminal().say(Terminal.visible(label() + ": " + text)));
     private long badRows;
 
     @Option(
@@ -182,6 +189,8 @@ final class ImportCommand extends ClientCommand implements Report {
             } else {
                 load(in);
             }
+        } finally {
+            complaints.sumUp();
         }
         return badRows == 0 ? Exit.OK : Exit.BAD_ROWS;
     }
@@ -271,6 +280,7 @@ final class ImportCommand extends ClientCommand implements Report {
                     : progress.summary(done.getAsLong(), "row");
             seconds = progress.seconds();
         }
+        complaints.sumUp();
         String result = (dryRun ? "Checked " : "Imported ")
                 + summary
                 + "." + describe(repeats)
@@ -304,7 +314,7 @@ final class ImportCommand extends ClientCommand implements Report {
     @Override
     public void badRows(long line, long count, String why) {
         badRows += count;
-        terminal().say(Terminal.visible(label() + ": line " + line + ": " + why));
+        complaints.add(line, count, why, allBadRows);
     }
 
     @Override

@@ -8,7 +8,9 @@ public enum Format {
     CSV,
     TSV,
     GEOJSON,
-    JSONL;
+    JSONL,
+    /** Written as one feature a line, and read like {@link #JSONL}. */
+    GEOJSONL;
 
     /** By the ending of a file's name, before any {@code .gz}. */
     public static Optional<Format> of(String fileName) {
@@ -17,7 +19,8 @@ public enum Format {
             case "csv" -> Optional.of(CSV);
             case "tsv", "tab" -> Optional.of(TSV);
             case "geojson", "json" -> Optional.of(GEOJSON);
-            case "jsonl", "ndjson", "geojsonl", "geojsonseq", "geojsons" -> Optional.of(JSONL);
+            case "jsonl", "ndjson" -> Optional.of(JSONL);
+            case "geojsonl", "geojsonseq", "geojsons" -> Optional.of(GEOJSONL);
             default -> Optional.empty();
         };
     }

@@ -93,7 +93,9 @@ public final class ItemReader {
         text.reset();
         if (start.isBlank() && start.length() < START_CHARS) {
             // That is how JSON Lines says "no items"; in the other formats it means that something went wrong.
-            if (!format(name, options).equals(Optional.of(Format.JSONL))) {
+            if (format(name, options)
+                    .filter(format -> format == Format.JSONL || format == Format.GEOJSONL)
+                    .isEmpty()) {
                 throw new BadFileException("the file is empty");
             }
             report.note("the file is empty");
@@ -124,7 +126,7 @@ public final class ItemReader {
                 () -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
             case CSV, TSV -> TableReader.read(start, text, rows);
             case GEOJSON -> new JsonReader(rows).readDocument(text);
-            case JSONL -> {
+            case JSONL, GEOJSONL -> {
                 if (start.stripLeading().startsWith("[")) {
                     new JsonReader(rows).readDocument(text);
                 } else {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.NumberOutput;
 
@@ -40,7 +41,8 @@ public interface ItemWriter {
             case CSV -> table(',', out, withFields, continued);
             case TSV -> table('\t', out, withFields, continued);
             case GEOJSON -> features(out, continued);
-            case JSONL -> lines(out);
+            case JSONL -> lines(out, ItemWriter::writeObject);
+            case GEOJSONL -> lines(out, ItemWriter::writeFeature);
         };
     }
 
@@ -85,16 +87,13 @@ public interface ItemWriter {
         };
     }
 
-    private static ItemWriter lines(OutputStream out) {
+    private static ItemWriter lines(OutputStream out, BiConsumer<JsonGenerator, Item> line) {
         JsonGenerator json = generator(out);
         return new ItemWriter() {
             @Override
             public void write(Item item) {
-                json.writeStartObject();
-                writeName(json, item);
-                json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
-                writeValue(json, item);
-                json.writeEndObject().writeRaw('\n');
+                line.accept(json, item);
+                json.writeRaw('\n');
             }
 
             @Override
@@ -111,14 +110,8 @@ public interface ItemWriter {
 
             @Override
             public void write(Item item) {
-                json.writeRaw(separator).writeStartObject().writeStringProperty("type", "Feature");
+                writeFeature(json.writeRaw(separator), item);
                 separator = ",\n";
-                json.writeObjectPropertyStart("geometry").writeStringProperty("type", "Point");
-                json.writeName("coordinates").writeArray(new double[] {item.lon(), item.lat()}, 0, 2);
-                json.writeEndObject().writeObjectPropertyStart("properties");
-                writeName(json, item);
-                writeValue(json, item);
-                json.writeEndObject().writeEndObject();
             }
 
             @Override
@@ -135,6 +128,24 @@ public interface ItemWriter {
 
     private static JsonGenerator generator(OutputStream out) {
         return JsonValue.JSON.writer().withRootValueSeparator("").createGenerator(out);
+    }
+
+    private static void writeObject(JsonGenerator json, Item item) {
+        json.writeStartObject();
+        writeName(json, item);
+        json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
+        writeValue(json, item);
+        json.writeEndObject();
+    }
+
+    private static void writeFeature(JsonGenerator json, Item item) {
+        json.writeStartObject().writeStringProperty("type", "Feature");
+        json.writeObjectPropertyStart("geometry").writeStringProperty("type", "Point");
+        json.writeName("coordinates").writeArray(new double[] {item.lon(), item.lat()}, 0, 2);
+        json.writeEndObject().writeObjectPropertyStart("properties");
+        writeName(json, item);
+        writeValue(json, item);
+        json.writeEndObject().writeEndObject();
     }
 
     private static void writeName(JsonGenerator json, Item item) {
