@@ -2,6 +2,7 @@ package dev.meander.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.client.Feed;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -43,6 +45,11 @@ final class SampleFolder {
     /** The layer that was being written at the kill. Each item's value is its id. */
     static final String BUSY = "busy";
 
+    /** The layer that a feed followed while it was imported, half before the last checkpoint and half after it. */
+    static final String IMPORTED = "imported";
+
+    static final int IMPORTED_ITEMS = 400;
+
     private final Set<String> busyAcknowledged = ConcurrentHashMap.newKeySet();
     private final Map<List<String>, Item> items = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -52,9 +59,11 @@ final class SampleFolder {
         SampleFolder sample = new SampleFolder();
         LocalCluster cluster = LocalCluster.create(
                 Path.of(args[1]), 1, Integer.parseInt(args[2]), Map.of("range.max-items", "40"), false);
+        String cursor;
         try {
             cluster.start();
             try (MeanderClient client = cluster.connect()) {
+                cursor = client.changes(Feed.of(IMPORTED)).cursor();
                 sample.writeEarly(client);
             }
             // Time for the splits, and their checkpoints.
@@ -64,7 +73,8 @@ final class SampleFolder {
             }
             Thread.sleep(1500);
             cluster.stop();
-            cluster.configure(Map.of("checkpoint.ms", "60000", "range.max-items", "1000"));
+            // A server that records a history also checkpoints every ten ticks.
+            cluster.configure(Map.of("checkpoint.ms", "60000", "raft.tick-ms", "1000", "range.max-items", "1000"));
             cluster.start();
             try (MeanderClient client = cluster.connect()) {
                 sample.writeLate(client);
@@ -79,6 +89,7 @@ final class SampleFolder {
             copy(cluster.folder("n1"), zip.getPath("folder"));
             Files.write(zip.getPath("items.json"), new JsonMapper().writeValueAsBytes(sample.items.values()));
             Files.write(zip.getPath("busy.json"), new JsonMapper().writeValueAsBytes(sample.busyAcknowledged));
+            Files.writeString(zip.getPath("cursor"), cursor);
         }
     }
 
@@ -106,6 +117,7 @@ final class SampleFolder {
         fill(client, DROPPED.getFirst());
         fill(client, DROPPED.getLast());
         delete(client, DELETED.getFirst());
+        load(client, 0, IMPORTED_ITEMS / 2);
         announceImport(client, EARLY_IMPORT, 160);
     }
 
@@ -120,6 +132,7 @@ final class SampleFolder {
         client.dropLayer(DROPPED.getLast());
         client.write(Write.put(BRIEF, BRIEF, 5, 5, new byte[0]).ttl(Duration.ofMinutes(1)));
         delete(client, DELETED.getLast());
+        load(client, IMPORTED_ITEMS / 2, IMPORTED_ITEMS);
         announceImport(client, LATE_IMPORT, 3500);
     }
 
@@ -135,6 +148,19 @@ final class SampleFolder {
         server.destroyForcibly();
         Thread.sleep(500);
         System.out.println(busyAcknowledged.size() + " of the last 400 writes were acknowledged");
+    }
+
+    /** No double holds the number in it. */
+    static Map<String, Object> importedFields(int id) {
+        return Map.of("owner", Long.MAX_VALUE - id);
+    }
+
+    private static void load(MeanderClient client, int from, int to) {
+        List<Write> puts = IntStream.range(from, to)
+                .mapToObj(id -> Write.put(IMPORTED, Integer.toString(id), id % 50, id % 100, new byte[0])
+                        .fields(importedFields(id)))
+                .toList();
+        client.async().load(puts).join();
     }
 
     private void fill(MeanderClient client, String layer) {
