@@ -8,19 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
-import dev.meander.geo.Span;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,28 +102,6 @@ class GoodputScenarioTest {
         assertThat(errors).isEmpty();
         assertThat(hasItsLeases(victim)).as("keeps its leases").isTrue();
         end();
-    }
-
-    @Test
-    void twoSlowedServersDoNotLeaveAllSearchesOfTheirGroundToTheThird() {
-        begin(1, 9);
-        int capacity = capacity();
-        List<Machine> holders = stage.cluster.holders(ground());
-        holders.stream().limit(2).forEach(machine -> {
-            var _ = machine.computer.processor.starve(8);
-        });
-        offer(capacity / 4, 10);
-
-        assertThat(holders.subList(0, 2))
-                .allMatch(machine -> machine.ranges().stream()
-                        .noneMatch(local ->
-                                local.leading() && local.hint().getRange().getId() == ground().getId()));
-        assertThat(ground().getReadersCount()).isGreaterThan(1);
-        end();
-    }
-
-    private RangeDescriptor ground() {
-        return stage.cluster.ranges(Span.GROUND).getFirst();
     }
 
     private static boolean hasItsLeases(Machine machine) {

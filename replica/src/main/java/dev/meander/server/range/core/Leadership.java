@@ -560,16 +560,7 @@ public final class Leadership {
             return replica.replicated()
                     && (member == replica.self() || services.settings().get(Setting.FOLLOWER_READS) == 1)
                     && !peers.isStopping(Ids.nodeOf(member))
-                    && !(peers.isStraggling(Ids.nodeOf(member)) && hasPromptMajority());
-        }
-
-        /** Without one, writes wait for a straggler anyway, and taking its lease would leave all searches to one server. */
-        private boolean hasPromptMajority() {
-            List<Long> voters = replica.descriptor().getMembers().getVotersList();
-            long prompt = voters.stream()
-                    .filter(voter -> voter == replica.self() ? !peers.isStraggling() : peers.canLead(Ids.nodeOf(voter)))
-                    .count();
-            return 2 * prompt > voters.size();
+                    && !peers.isStraggling(Ids.nodeOf(member));
         }
 
         @Override
