@@ -26,8 +26,10 @@ final class CrowdRoutes {
     /** Outlasts a split or a handover, after which a leader takes a moment to measure its rate. */
     private static final long LASTS_NANOS = 1_500_000_000L;
 
-    /** Outlasts the seconds in which a copy or the collector takes half of a small server. */
-    private static final long PATIENCE_NANOS = 1_500_000_000L;
+    /** The usual limit of a queue, and the rests on a step's way. It is doubled while a crowd is being given more servers. */
+    private static final long PATIENCE_NANOS = 750_000_000;
+    /** After a move, to work off the steps that have waited for it. */
+    private static final long SPREADING_NANOS = 4_000_000_000L;
 
     private static final long GROUP_CELLS = Math.ceilDiv(1L << Key.FACE_SHIFT, LoadEstimator.GROUPS);
     private static final int CANDIDATES = 6;
@@ -41,6 +43,7 @@ final class CrowdRoutes {
 
     private final Map<Range<Key>, Rest> restsBySpan = rests.asMapOfRanges();
     private long group;
+    private long movingNanos = Long.MIN_VALUE / 2;
 
     CrowdRoutes(Services services, Replicas replicas) {
         this.services = services;
@@ -52,6 +55,7 @@ final class CrowdRoutes {
             if (isEmpty()) {
                 findGroup();
             }
+            movingNanos = range.getJoining() == 0 ? movingNanos : nowNanos;
             Span span = Wire.span(range);
             rests.put(Range.closedOpen(span.start(), span.end()), new Rest(restNanos, nowNanos));
         }
@@ -68,8 +72,9 @@ final class CrowdRoutes {
     }
 
     /** For how long steps for this key may wait before any write is refused, if it is in a crowd. Otherwise 0. */
-    long patienceNanos(Key key) {
-        return restNanos(key) == 0 ? 0 : PATIENCE_NANOS;
+    long patienceNanos(Key key, long nowNanos) {
+        boolean spreading = nowNanos - movingNanos < SPREADING_NANOS;
+        return restNanos(key) == 0 ? 0 : spreading ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
     }
 
     long restBeforeCombinerNanos(long restNanos) {

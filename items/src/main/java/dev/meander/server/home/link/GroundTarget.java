@@ -212,7 +212,7 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         long now = services.loop().nanos();
         long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
-        admission.setCatchingUp(caller.isCatchingUp() || waitedNanos < caller.crowds.patienceNanos(key));
+        admission.setCatchingUp(caller.isCatchingUp() || waitedNanos < caller.crowds.patienceNanos(key, now));
         admission.observe(length, waitedNanos, caller.explainedNanos());
     }
 
