@@ -19,7 +19,7 @@ public final class Main {
                    surge SEED SERVERS WRITES QUERIES SECONDS [TWIST...]
                                                  ramps a crowd up on busy servers whose packets are dear; the twists are
                                                  point, even, three, walk, leave, death, faults, one-core, half-core,
-                                                 slow, light, sparse and messages""";
+                                                 two-cores, slow, light, sparse and messages""";
 
     private Main() {}
 
@@ -32,7 +32,7 @@ public final class Main {
         } else if (command.matches("scale( \\d{1,6}){3}")) {
             Scale.run(Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches(
-                "surge( \\d{1,6}){5}( (point|even|three|walk|leave|death|faults|one-core|slow|half-core|light|sparse|messages))*")) {
+                "surge( \\d{1,6}){5}( (point|even|three|walk|leave|death|faults|one-core|slow|half-core|two-cores|light|sparse|messages))*")) {
             int[] numbers =
                     Stream.of(args).skip(1).limit(5).mapToInt(Integer::parseInt).toArray();
             Surge.Crowd crowd = new Surge.Crowd(numbers[2], numbers[3], numbers[4]);

@@ -238,7 +238,7 @@ final class Surge {
         boolean oneCore = twists.contains("one-core");
         cluster.equip(machine -> {
             machine.computer.hasQueryThread = !oneCore;
-            machine.computer.small = twists.contains("half-core");
+            machine.computer.small = twists.contains("half-core") || twists.contains("two-cores");
         });
         cluster.startServers(servers);
         for (int i = 0; i < (twists.contains("sparse") ? MANY_CLIENTS : Math.ceilDiv(servers, 2)); i++) {
@@ -266,8 +266,19 @@ final class Surge {
             computer.queryProcessor.setPrices(50 * MICROS * slowness, 2);
             computer.tunnel.setPrices(oneCore ? 0 : 65 * MICROS * slowness, oneCore ? 0 : 6);
         }
+        if (twists.contains("two-cores")) {
+            shareCores();
+        }
         if (lightness > 1) {
             chargeUnmadeCalls();
+        }
+    }
+
+    /** The crowd begins on the servers from which the hosts take most. */
+    private void shareCores() {
+        var first = cluster.holders(cell().getFirst());
+        for (Machine machine : cluster.machines) {
+            new SharedCores(world, machine.computer, first.contains(machine) ? 0.2 : 0.06).share();
         }
     }
 

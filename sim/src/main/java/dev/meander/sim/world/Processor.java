@@ -10,7 +10,7 @@ public final class Processor {
     private long byteNanos;
     private long loggedByteNanos;
     private double slowness;
-    private int starvation = 1;
+    private double starvation = 1;
     private long freeAt;
     private long spentNanos;
 
@@ -35,7 +35,7 @@ public final class Processor {
     }
 
     /** Others take the core, so that work takes so many times its price. Returns what ends that. */
-    public Runnable starve(int times) {
+    public Runnable starve(double times) {
         starvation = times;
         return () -> starvation = 1;
     }
@@ -46,7 +46,7 @@ public final class Processor {
 
     /** The part of {@link #spentNanos} that is behind it. */
     long doneNanos() {
-        return spentNanos - backlogNanos() / starvation;
+        return spentNanos - (long) (backlogNanos() / starvation);
     }
 
     /** How long the work that it has been charged for still takes. */
@@ -72,7 +72,7 @@ public final class Processor {
 
     /** Work that is not simulated. */
     public void spend(long nanos) {
-        freeAt = world.now() + backlogNanos() + starvation * nanos;
+        freeAt = world.now() + backlogNanos() + (long) (starvation * nanos);
         spentNanos += nanos;
     }
 }
