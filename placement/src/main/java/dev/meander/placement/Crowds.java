@@ -20,7 +20,7 @@ final class Crowds {
     private static final double RISING_GROWTH = 1;
     /** A load is that of the loop. With the kernel, the disk and the collector, a machine pays this many times as much. */
     private static final double WHOLE_COST = 2;
-    /** A lesser load is not what fills a server of two cores or more, and spreading it would add packets to all. One that is full already may be a slow one, and gets rid of half as much. */
+    /** A lesser load is not what fills a server of two cores or more, and spreading it would add packets to all. */
     private static final double LEAST_LOAD = 0.2;
     /** About that at which a range first splits. */
     private static final double FIRST_LOAD = 0.12;
@@ -100,8 +100,7 @@ final class Crowds {
     }
 
     private boolean lacksRoom(Site site) {
-        double least = site.busy < 1 ? LEAST_LOAD : LEAST_LOAD / 2;
-        return (loads[site.index] > least || site.cores < 2) && busy[site.index] + growth[site.index] > 1;
+        return (loads[site.index] > LEAST_LOAD || site.cores < 2) && busy[site.index] + growth[site.index] > 1;
     }
 
     /** Once three small machines show a new crowd's load, they have no room left to copy it. So its first step does not wait for that. */
