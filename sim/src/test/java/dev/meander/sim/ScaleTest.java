@@ -88,7 +88,7 @@ class ScaleTest {
     }
 
     /** Five ground ranges and a home for each server. Returns their items. */
-    private static List<Edit> fill(Stage stage) {
+    static List<Edit> fill(Stage stage) {
         int servers = stage.cluster.machines.size();
         List<Town> towns = Stream.generate(() -> new Town(stage.world, Town.onEarth(stage.world), 10_000, 0))
                 .limit(servers)

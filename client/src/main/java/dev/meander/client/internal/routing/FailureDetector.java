@@ -95,8 +95,11 @@ final class FailureDetector {
     /**
      * If true, a ping must follow, and then {@link #pingEnded}. The slower the server, the rarer they are. One that is only
      * slow is pinged once several reads in a row have passed it over, so that it has less to do than if it were in use.
+     *
+     * <p>Pings that a verdict needs are free: to a stalled server, which would otherwise be taken for dead, and one whenever
+     * nothing fresh is known. All others come out of the budget.
      */
-    boolean startsPing(long expectedNanos, long now) {
+    boolean startsPing(long expectedNanos, long now, ExtraRequests budget) {
         if (now - wantedNanos > ONE_READ_NANOS) {
             wantedNanos = now;
             wanted++;
@@ -105,6 +108,10 @@ final class FailureDetector {
         long gap =
                 failed ? STALLED_NANOS / 2 : Math.min(STALLED_NANOS, Math.max(MIN_PING_GAP_NANOS, 2 * expectedNanos));
         if (pinging || now - pingedNanos < gap || (onlySlow && (owed > 0 || wanted < READS_PER_PING))) {
+            return false;
+        }
+        boolean needed = failed ? now - pingedNanos >= FRESH_NANOS : !isFresh(now) || silenceNanos(now) > STALLED_NANOS;
+        if (!needed && !budget.spendSpare()) {
             return false;
         }
         pinging = true;

@@ -2,8 +2,8 @@ package dev.meander.client.internal.routing;
 
 /**
  * Keeps the bytes that hedges waste to a share of those that are used. Only a reply that comes and is not needed is
- * waste, so a frozen server, which sends none, costs almost nothing. Waste is known only afterwards: the balance may go
- * below zero, and there are no hedges until it is made up.
+ * waste, so a frozen server, which sends none, costs nothing. Waste is known only afterwards: the balance may go
+ * below zero, and there are no hedges until it is made up. {@link ExtraRequests} bounds their number.
  */
 public final class HedgeBudget {
     private static final double SHARE = 0.02;
@@ -14,13 +14,8 @@ public final class HedgeBudget {
 
     private double bytes = 256 * REQUEST_BYTES;
 
-    /** Pays for a hedge's request, unless the balance is used up. */
-    public boolean spend() {
-        if (bytes <= 0) {
-            return false;
-        }
-        bytes -= REQUEST_BYTES;
-        return true;
+    public boolean hasBalance() {
+        return bytes > 0;
     }
 
     public void used(int replyBytes) {

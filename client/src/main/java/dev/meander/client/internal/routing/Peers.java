@@ -33,6 +33,7 @@ public final class Peers {
 
     public final Stamps stamps;
     public final TransitLimits transit;
+    public final ExtraRequests extras;
 
     /** How far the cluster's time is ahead of the loop's. */
     private long timeAheadMillis;
@@ -61,6 +62,7 @@ public final class Peers {
         this.loop = loop;
         this.stamps = stamps;
         this.transit = new TransitLimits(loop);
+        this.extras = new ExtraRequests(loop);
         this.calls = calls;
         this.reads = reads;
         this.hedgeDelay = hedgeDelay;
@@ -153,7 +155,7 @@ public final class Peers {
     /** Pings the server, unless a ping is under way or one was sent just now. */
     public void probe(Peer peer) {
         long now = loop.nanos();
-        if (peer.detector.startsPing(peer.expectedNanos(now), now)) {
+        if (peer.detector.startsPing(peer.expectedNanos(now), now, extras)) {
             ping(peer, reply -> peer.detector.pingEnded());
         }
         if (peer.callDetector.isDown(now)) {
@@ -173,12 +175,19 @@ public final class Peers {
     public void watch(Peer peer) {
         FailureDetector detector = peer.callDetector;
         long now = loop.nanos();
-        if (now - detector.heardNanos() > FailureDetector.STALLED_NANOS && detector.startsPing(0, now)) {
+        if (now - detector.heardNanos() > FailureDetector.STALLED_NANOS && detector.startsPing(0, now, extras)) {
             detector.owe(now);
             call(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, reply -> {
                 detector.settle();
                 detector.pingEnded();
             });
+        }
+    }
+
+    /** Likewise, once the call is slow. A link that is seldom used was quiet before the call, which says nothing. */
+    public void watch(Peer peer, long sentNanos) {
+        if (loop.nanos() - sentNanos > FailureDetector.STALLED_NANOS) {
+            watch(peer);
         }
     }
 
@@ -257,6 +266,9 @@ public final class Peers {
             return;
         }
         detector.heard(now);
+        if (!reply.hasPing() && !reply.hasFailure()) {
+            extras.answered();
+        }
         peer.warmth = reply.getWarmth();
         peer.warmthNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;
