@@ -278,7 +278,8 @@ final class Surge {
     private void shareCores() {
         var first = cluster.holders(cell().getFirst());
         for (Machine machine : cluster.machines) {
-            new SharedCores(world, machine.computer, first.contains(machine) ? 0.2 : 0.06).share();
+            machine.computer.processor.setLogPrice(130L * slowness);
+            new SharedCores(world, machine.computer, first.contains(machine) ? 0.35 : 0.08).share();
         }
     }
 
