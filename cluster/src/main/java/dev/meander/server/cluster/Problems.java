@@ -1,5 +1,7 @@
 package dev.meander.server.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.placement.ClusterState.RangeState;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.Policy;
@@ -14,7 +16,6 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,12 +62,12 @@ final class Problems {
                 .count();
     }
 
-    /** Of the ranges that were inspected. */
-    boolean allServe() {
+    /** Of the ranges that were inspected. Those that have just been {@code splitOff} need not have reported a leader. */
+    boolean allServe(Set<Long> splitOff) {
         return withoutMajority.isEmpty()
                 && withoutWholeCopy.isEmpty()
                 && held.isEmpty()
-                && leaderless.isEmpty()
+                && splitOff.containsAll(leaderless)
                 && divided.isEmpty()
                 && unheard.isEmpty()
                 && tooFew.isEmpty();
@@ -120,14 +121,13 @@ final class Problems {
         }
         int voters = range.getMembers().getVotersCount();
         List<Server> absent = new ArrayList<>();
-        Set<String> zones = new HashSet<>();
-        boolean shares = false;
+        Multiset<String> zones = HashMultiset.create();
         int unknown = 0;
         for (long voter : range.getMembers().getVotersList()) {
             ServerState server = servers.get(Ids.nodeOf(voter));
             if (server != null) {
                 String zone = server.server().getZone();
-                shares |= !zone.isEmpty() && !zones.add(zone);
+                zones.add(zone, zone.isEmpty() ? 0 : 1);
                 if (!server.up()) {
                     absent.add(server.server());
                     unknown += isUnheard(server, silenceNanos) ? 1 : 0;
@@ -166,7 +166,8 @@ final class Problems {
                 noSpare.add(range.getId());
             } else if (voters < fullReplicas) {
                 growing.add(range.getId());
-            } else if (shares) {
+            } else if (zones.entrySet().stream()
+                    .anyMatch(zone -> zone.getCount() > 1 && 2 * zone.getCount() >= voters)) {
                 sharingZone.add(range.getId());
             }
         }

@@ -1,5 +1,6 @@
 package dev.meander.server.cluster;
 
+import com.google.common.collect.Comparators;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.ClusterState.RangeState;
@@ -14,8 +15,10 @@ import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +37,10 @@ final class RangeTracker {
     /**
      * @param tiled whether the ranges cover every key
      * @param sized whether nearly all have reported their size
+     * @param accounted whether they cover every key but those of splits that are just being reported
+     * @param splitOff the ranges whose keys were reported a moment ago by the leader of the range that they were split from
      */
-    record View(List<RangeState> ranges, boolean tiled, boolean sized) {}
+    record View(List<RangeState> ranges, boolean tiled, boolean sized, boolean accounted, Set<Long> splitOff) {}
 
     private static final class Entry {
         RangeLoad load = RangeLoad.getDefaultInstance();
@@ -45,6 +50,7 @@ final class RangeTracker {
         long leader;
         long reportedNanos;
         Key end = Key.FIRST;
+        Key endBeforeSplit = Key.FIRST;
         long bornNanos;
         long warmNanos;
         long movedNanos = Long.MIN_VALUE / 2;
@@ -80,6 +86,7 @@ final class RangeTracker {
             Key newEnd = Wire.span(range).end();
             if (newEnd.isBefore(end)) {
                 // Its old rates were mostly those of what are now other ranges.
+                endBeforeSplit = end;
                 bornNanos = nanos;
                 warmNanos = nanos;
                 traffic = new TrafficHistory(nanos);
@@ -148,6 +155,8 @@ final class RangeTracker {
         final long firstReportNanos = Timing.call(host.map()) + Timing.report(host.map());
         final List<RangeState> ranges = new ArrayList<>(entries.size());
         Key covered = Key.FIRST;
+        Key accounted = Key.FIRST;
+        final Set<Long> splitOff = new HashSet<>();
         int unknown;
 
         void add(ClusterMap.Route route) {
@@ -155,7 +164,9 @@ final class RangeTracker {
             Entry entry = entry(route.id(), now);
             RangeDescriptor range = entry.descriptor(route);
             // Part of a span is left over when one half of a split has been heard of and the other has not.
-            if (!route.span().equals(Wire.span(range))) {
+            boolean whole = route.span().equals(Wire.span(range));
+            account(route, entry, whole, now);
+            if (!whole) {
                 unknown++;
                 return;
             }
@@ -164,11 +175,32 @@ final class RangeTracker {
             unknown += entry.leader == 0 && now - entry.bornNanos < firstReportNanos ? 1 : 0;
         }
 
+        private void account(ClusterMap.Route route, Entry entry, boolean whole, long now) {
+            Span span = route.span();
+            if (accounted.isBefore(span.start())) {
+                return;
+            }
+            if (!accounted.isBefore(span.end())) {
+                splitOff.add(route.id());
+            } else if (whole) {
+                accounted = span.end();
+            }
+            if (entry.leader != 0 && now - entry.reportedNanos < firstReportNanos) {
+                Key former = now - entry.bornNanos < firstReportNanos ? entry.endBeforeSplit : Key.FIRST;
+                accounted = Comparators.max(accounted, Comparators.max(entry.end, former));
+            }
+        }
+
         View finish() {
             if (entries.size() > 2 * ranges.size()) {
                 entries.values().removeIf(entry -> startNanos - entry.seenNanos > Timing.SILENCE);
             }
-            return new View(ranges, covered.equals(Key.END), unknown <= ranges.size() / RANGES_PER_UNKNOWN);
+            return new View(
+                    ranges,
+                    covered.equals(Key.END),
+                    unknown <= ranges.size() / RANGES_PER_UNKNOWN,
+                    accounted.equals(Key.END),
+                    splitOff);
         }
     }
 

@@ -72,7 +72,7 @@ final class StatusReport {
     }
 
     /** Once every range has been added, and inspected for problems. */
-    ClusterStatus current(Problems problems, boolean tiled, boolean planned, long silenceNanos) {
+    ClusterStatus current(Problems problems, RangeTracker.View view, boolean planned, long silenceNanos) {
         for (ServerState server : servers) {
             ClusterStatus.Node.Builder node = nodes.get(server.server().getId());
             if (node != null) {
@@ -83,11 +83,11 @@ final class StatusReport {
                         problems.isUnheard(server, silenceNanos)));
             }
         }
-        boolean serving = tiled && problems.allServe();
+        boolean serving = view.accounted() && problems.allServe(view.splitOff());
         return finish().setCurrent(true)
                 .setServing(serving)
-                .setSettled(serving && planned)
-                .addAllProblems(problems.list(status.getNodesList(), tiled))
+                .setSettled(view.tiled() && problems.allServe(Set.of()) && planned)
+                .addAllProblems(problems.list(status.getNodesList(), view.tiled()))
                 .addAllNotices(problems.noticesOfClients())
                 .build();
     }
