@@ -20,6 +20,10 @@ One server of 48 then waited after a plain loss of power. Now most must have, an
 **Cost.** Two zones that die within about 2 s need `vouch --all` if only one returns: 3 of 3 scripted runs, on 9 to 24 servers. With 3 or 4 s between them they heal. Of twelve servers that lose power three at a time, 1.5 s apart,
 one now waits in the one run of four that used to heal. The other outages of `OutageScenarioTest` are as before. Uptimes are compared with the slack for clock rates, so a server counts only if it had run, before A stopped, for a tenth of A's absence.
 
-**Left.** By argument, with no test: a recorder that is restored with its memory keeps its uptime, and looks like a machine that was paused. And A's absence is underestimated if the clocks of all its running peers stood still.
+**Left.** A recorder that is restored with its memory keeps its uptime, and the writes are still lost. `theOnlyRecorderMayBeRestoredWithItsMemory` shows that, and that cluster version 2 loses none.
+There the recorder is a sound server that merely hears nothing for some seconds, so it holds no evidence. The others could distrust a server that they had missed meanwhile, but the undone run may be as short as one sync. Only trusting no recorder
+closes it, and then two servers that die together always need `vouch`, as in 0.4.0.
+
+By argument, with no test: A's absence is underestimated if the clocks of all its running peers stood still.
 
 **Tests.** `HiddenWritesScenarioTest.theOnlyRecorderMayBeAnOldCopyToo` and `aWholeZoneOfRecordersMayBeOldCopies`.

@@ -11,6 +11,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -25,10 +26,13 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
+import dev.meander.wire.PeerBatch;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +67,7 @@ class HiddenWritesScenarioTest {
     private Machine partner;
     private Machine third;
     private boolean othersRestart;
+    private int version = Protocol.SINCE_0_5;
     private int written = 1000;
 
     static LongStream seeds() {
@@ -207,10 +212,7 @@ class HiddenWritesScenarioTest {
     @ValueSource(longs = {0, 4})
     void theOnlyRecorderKeepsAReportThroughItsLossOfPower(long seconds) {
         beginOnOneSetOfServers(5);
-        Machine recorder = stage.cluster.machines.stream()
-                .filter(machine -> !List.of(restored, partner, third).contains(machine))
-                .findFirst()
-                .orElseThrow();
+        Machine recorder = outsider();
         Runnable heal = cutOff(List.of(restored, partner, recorder));
         world.runFor(8 * SECONDS);
         for (int tries = 0; saved.isEmpty() && tries < 200; tries++) {
@@ -228,10 +230,7 @@ class HiddenWritesScenarioTest {
     @Test
     void theOnlyRecorderMayBeAnOldCopyToo() {
         beginOnOneSetOfServers(5);
-        Machine recorder = stage.cluster.machines.stream()
-                .filter(machine -> !List.of(restored, partner, third).contains(machine))
-                .findFirst()
-                .orElseThrow();
+        Machine recorder = outsider();
         Runnable heal = cutOff(List.of(restored, partner, recorder));
         DiskImage copy = restored.drive.image.copy();
         DiskImage copyOfRecorder = recorder.drive.image.copy();
@@ -245,6 +244,48 @@ class HiddenWritesScenarioTest {
         world.runFor(20 * SECONDS);
 
         assertNoAnswerLacks(owed);
+    }
+
+    /**
+     * The simulator cannot copy a process. So the recorder hears nothing after the cut, as its copy did not, and the network
+     * sends the acknowledgements of the run that is undone.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {2, Protocol.SINCE_0_5})
+    void theOnlyRecorderMayBeRestoredWithItsMemory(int version) {
+        this.version = version;
+        beginOnOneSetOfServers(5);
+        Machine recorder = outsider();
+        long id = recorder.host().self().getId();
+        Runnable heal = cutOff(List.of(restored, partner, recorder));
+        DiskImage copy = restored.drive.image.copy();
+        Map<Long, Long> heard = new HashMap<>();
+        stage.cluster.network.setCensor(message -> {
+            PeerBatch batch = message.getPeer();
+            if (batch.getTo() == id && batch.hasPairReport()) {
+                heard.put(
+                        batch.getFrom(),
+                        batch.getPairReport().getBoot() + batch.getPairReport().getSerial());
+            } else if (batch.getFrom() == id) {
+                return message.toBuilder()
+                        .setPeer(batch.toBuilder().setPairReportHeard(heard.getOrDefault(batch.getTo(), 0L)))
+                        .build();
+            }
+            return batch.getTo() == id ? Message.getDefaultInstance() : message;
+        });
+        write(5 * SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        setBack(copy, heal);
+        censor(_ -> false);
+        restored.start();
+        world.runFor(20 * SECONDS);
+
+        if (version < Protocol.SINCE_0_5) {
+            assertNoAnswerLacks(owed);
+        } else {
+            KnownIssue.shows("could not find the following", () -> assertNoAnswerLacks(owed));
+        }
     }
 
     /** Servers of one zone share no range, so most of these recorders have never sighted each other. */
@@ -604,7 +645,8 @@ class HiddenWritesScenarioTest {
     }
 
     private void begin(long seed, int servers, boolean followersRead) {
-        stage = new Stage(
+        stage = Stage.atVersion(
+                version,
                 seed,
                 servers,
                 Map.of(
@@ -638,6 +680,13 @@ class HiddenWritesScenarioTest {
         return stage.cluster.machines.stream()
                 .filter(machine -> machine.zone().equals(one.zone()))
                 .toList();
+    }
+
+    private Machine outsider() {
+        return stage.cluster.machines.stream()
+                .filter(machine -> !List.of(restored, partner, third).contains(machine))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Machine otherIn(Machine one) {
