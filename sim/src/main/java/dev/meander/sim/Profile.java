@@ -96,10 +96,6 @@ record Profile(
                 settings.put(bend.setting.key, Long.toString(value));
             }
         }
-        if (calm && settings.containsKey(Setting.MEMORY_MB.key)) {
-            // Searches then read 50 pages a second, so a paged one may rightly outlast a short retention.
-            settings.remove(Setting.RETENTION_MS.key);
-        }
         // In half of the runs, with no draw that would change the others.
         if (settings.hashCode() % 2 == 0) {
             settings.put(Setting.APPLY_SHARE_BYTES.key, "1");

@@ -90,9 +90,13 @@ class ColdStartScenarioTest {
                 .isEqualTo(loading);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void aRestartedServerGetsNoSearchesThenCopiesAndThenItsShare(long seed) {
+    /** Its share of the real searches depends on how near it is, which differs by seed. */
+    @Test
+    void aRestartedServerGetsNoSearchesThenCopiesAndThenItsShare() {
+        assertThat((shareOnceWarm(1) + shareOnceWarm(2) + shareOnceWarm(3)) / 3).isBetween(50L, 150L);
+    }
+
+    private static long shareOnceWarm(long seed) {
         Stage stage = new Stage(seed, 3, Map.of());
         stage.put(Stage.bike(0), PLACE);
         stage.world.runFor(12 * SECONDS);
@@ -107,19 +111,20 @@ class ColdStartScenarioTest {
         machine.drive.readNanos = MILLIS;
         searchFor(stage, 8);
 
+        long own = 0;
         for (boolean warm : List.of(false, true)) {
             List<Machine> others = stage.cluster.machines.subList(0, 2);
-            long own = searches(machine);
+            own = searches(machine);
             long theirs =
                     others.stream().mapToLong(ColdStartScenarioTest::searches).sum();
             searchFor(stage, 3);
             theirs = others.stream().mapToLong(ColdStartScenarioTest::searches).sum() - theirs;
             own = searches(machine) - own;
-            // Its share of the real searches depends on how near it is.
             assertThat(own).isBetween(warm ? 30L : 50L, 150L);
             assertThat(warm ? own + theirs : theirs).isBetween(300L, 310L);
             stage.world.runFor(20 * SECONDS);
         }
+        return own;
     }
 
     @ParameterizedTest

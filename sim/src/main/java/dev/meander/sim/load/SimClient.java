@@ -281,6 +281,11 @@ public final class SimClient {
         }
     }
 
+    /** Of the documented 85% of the retention, clocks that differ take a tenth, and one slow reply can take a third. */
+    boolean hasOutlastedNotes(@Nullable MeanderException error, long began) {
+        return String.valueOf(error).contains("for longer than") && world.now() - began > retentionNanos / 2;
+    }
+
     void failed(MeanderException error) {
         if (!List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN)
                 .contains(error.code())) {
@@ -355,10 +360,7 @@ public final class SimClient {
             world.trace(() -> "ends " + read + " " + error);
             running--;
             boolean isQuery = question.kind() != Read.Kind.GET && question.kind() != Read.Kind.EXPORT;
-            // Of the documented 85%, clocks that differ take a tenth, and one slow reply can take a third.
-            boolean excused = isQuery
-                    && String.valueOf(error).contains("for longer than")
-                    && world.now() - begin > retentionNanos / 2;
+            boolean excused = isQuery && hasOutlastedNotes(error, begin);
             if (error != null && !excused) {
                 failed(error);
             }

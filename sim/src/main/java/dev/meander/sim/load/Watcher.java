@@ -167,7 +167,7 @@ public final class Watcher {
 
         void failed(MeanderException error) {
             world.count(hasExpired() ? "watch.expired" : "watch.failed");
-            if (!hasExpired()) {
+            if (!hasExpired() && (ready || !client.hasOutlastedNotes(error, began))) {
                 client.failed(error);
             }
             end();
