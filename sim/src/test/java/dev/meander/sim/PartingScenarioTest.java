@@ -5,14 +5,17 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.MeanderException;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +101,37 @@ class PartingScenarioTest {
                 .filteredOn(node -> node.getName().equals("n1"))
                 .extracting(ClusterStatus.Node::getState)
                 .containsExactly(asked == 0 ? "waiting" : "unknown");
+    }
+
+    @Test
+    void aServerThatGaveUpItsLastReplicaLongBeforeALossOfPowerIsNotCounted() {
+        assertThat(errorWithThreeOfFiveHolders(60 * SECONDS)).isNull();
+    }
+
+    @Test
+    void norIsOneThatHadJustGivenItUp() {
+        MeanderException error = errorWithThreeOfFiveHolders(0);
+        KnownIssue.shows("MeanderException", () -> assertThat(error).isNull());
+    }
+
+    private static @Nullable MeanderException errorWithThreeOfFiveHolders(long nanosSinceTheSixthLeft) {
+        Stage stage = stage(6);
+        List<Machine> all = stage.cluster.machines;
+        Key ground = Stage.key(bike(0), PLACE);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.place(ground, List.of(all.get(0), all.get(4), all.get(5)));
+        stage.place(Key.CONTROL, all.subList(0, 3));
+        stage.placeHomes(all.subList(1, 4));
+        stage.world.runFor(60 * SECONDS);
+        stage.place(ground, List.of(all.get(0), all.get(4), all.get(2)));
+        stage.world.runFor(nanosSinceTheSixthLeft);
+        all.forEach(machine -> machine.stop(true));
+        all.subList(0, 3).forEach(Machine::start);
+        stage.world.runFor(12 * SECONDS);
+        Vouches.giveToAll(stage.cluster);
+        stage.world.runFor(30 * SECONDS);
+        return stage.client.writeNow(SimClient.Edit.put(bike(0), PLACE)).error();
     }
 
     private static Stage stage(int servers) {
