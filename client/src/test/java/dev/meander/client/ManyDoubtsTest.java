@@ -1,9 +1,12 @@
 package dev.meander.client;
 
+import static dev.meander.wire.Message.BodyCase.DROP;
 import static dev.meander.wire.Message.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Wire;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.DropReply;
 import dev.meander.wire.Failure.Code;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -23,6 +26,7 @@ class ManyDoubtsTest {
     private final AsyncClient client = cluster.client(options -> options.withTimeout(Duration.ofSeconds(2)));
     private final FakeServer leader = cluster.server(1);
     private boolean answersInDoubt = true;
+    private boolean dropping;
 
     @Test
     void anotherItemIsSavedAfterAsManyDoubtsAsAreListed() {
@@ -34,6 +38,37 @@ class ManyDoubtsTest {
     void anotherItemIsSavedAfterMore() {
         doubtAndSetTheClockBack(LISTED + 1);
         assertThat(cluster.loop.await(client.write(put("other")))).isNotNull();
+    }
+
+    @Test
+    void aLayerIsDroppedAfterAFewDoubts() {
+        doubtAndSetTheClockBack(3);
+        assertThat(drop()).isEqualTo(7);
+    }
+
+    @Test
+    void aLayerIsDroppedAfterMoreThanAreListed() {
+        doubtAndSetTheClockBack(LISTED + 1);
+        KnownIssue.shows("clock has gone back", () -> assertThat(drop()).isEqualTo(7));
+    }
+
+    private long drop() {
+        dropping = true;
+        cluster.loop.await(client.write(put("uses-up-the-script")));
+        IntStream.rangeClosed(1, 6).forEach(node -> scriptDrop(cluster.server(node)));
+        return cluster.loop.await(client.dropLayer("a"));
+    }
+
+    /** A drop without a stamp is given one, and any other has ended. */
+    private void scriptDrop(FakeServer server) {
+        server.once(DROP, (request, serve) -> {
+            scriptDrop(server);
+            DropReply.Builder reply = DropReply.newBuilder()
+                    .setDrop(request.getDrop().toBuilder().setStamp(cluster.clockMicros()))
+                    .setDone(request.getDrop().getStamp() != 0)
+                    .setDeleted(7);
+            return Message.newBuilder().setDropReply(reply);
+        });
     }
 
     private void doubtAndSetTheClockBack(int writes) {
@@ -50,7 +85,9 @@ class ManyDoubtsTest {
 
     private void script() {
         leader.once(WRITE, (request, serve) -> {
-            script();
+            if (!dropping) {
+                script();
+            }
             if (answersInDoubt) {
                 return Wire.failed(Code.IN_DOUBT, "no reply");
             }
