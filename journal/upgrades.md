@@ -97,3 +97,29 @@ The new client's record kept them too, but for its searches with conditions befo
 
 Three servers of each old release were killed amid six writers and, from 0.3.0 on, just after a drop was sent. So were servers of 0.4.0 that still ran at version 1. The new build opened all four clusters with every acknowledged write, and left the layer whole or empty.
 They were still whole after `upgrade` and another kill. The backups of 0.3.0 and 0.4.0 restored exactly.
+
+## The same again, just before the release
+
+All of this ran on 8 cores of a busy machine, so the times say little.
+
+**Six servers of 0.4.0, with 200,000 items and the peak mix at 5,000 operations a second.** No call failed among 1.4 million, and none of 53,600 checked answers was wrong.
+
+| Step | Client | Takes | Slowest query | Slowest write |
+|---|---|---|---|---|
+| To 0.5.0, one server at a time | 0.4.0 | 60 s | 139 ms | 330 ms |
+| Back to 0.4.0 | 0.5.0 | 71 s | 158 ms | 232 ms |
+| To 0.5.0, a zone at a time | 0.4.0 | 45 s | 313 ms | 502 ms |
+| `upgrade`, and one restart | 0.4.0 | 20 s | 76 ms | 173 ms |
+
+A first try had 13,382 failed calls. It stopped a server in the load's first second, while all seven JVMs were still compiling. The failures had ended by the time that the first server of 0.5.0 listened.
+So the run above warms the cluster for 30 s first. This is what "a roll needs spare CPU" means.
+
+The Java client and the gateway of 0.4.0 also made patches, conditional writes, writes with a time to live, drops, imports, exports and every kind of search through a roll and `upgrade`. None failed, and none was wrong.
+
+**Old folders.** Five servers each of 0.2.0, 0.3.0 and 0.4.0 were killed with writes in flight among 60,000 names. Exports, searches and gets then agreed with the record of the writes: after the first start of 0.5.0, after `upgrade`, and after a second
+kill. Backups of the last two restored, with their fields and deadlines.
+
+**`check/roll/run` could not build its second release.** `patch` had put two hunks in wrong places, since its default fuzz ignores all of a one-line context. A dry run therefore still passed. The script now allows no fuzz, and ran to its end in 13 minutes.
+
+**The archive of 0.5.0** at first had no write that was only in the log. A server that records a history saves its clock's ceiling every ten ticks, and that is a whole checkpoint, whatever `checkpoint.ms` says. `SampleFolder` lengthens the tick for its last writes.
+The archive is of one server without credentials, so it holds no pair report and no grant.
