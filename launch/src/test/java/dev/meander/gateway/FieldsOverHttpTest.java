@@ -40,6 +40,15 @@ class FieldsOverHttpTest {
     }
 
     @Test
+    void aDeleteMayCarryTheEmptyFieldsThatGeneratedClientsSend() {
+        http.send("PUT", Http.item("generated", "a"), "{'lat':1,'lon':2}").ok();
+        String delete = "{'op':'delete','layer':'generated','id':'a','fields':{},'where':[],'add':{}}";
+
+        assertThat(http.send("POST", "/v1/batch", "{'writes':[" + delete + "]}").body())
+                .contains("\"deleted\":true");
+    }
+
+    @Test
     void aPatchChangesOnlyWhatItNames() {
         String path = Http.item("patched", "a");
         http.send("PATCH", path, "{'lat':1,'lon':2}").isError(404, "not_found", "patched/a");

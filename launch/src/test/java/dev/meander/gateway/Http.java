@@ -66,7 +66,7 @@ record Http(HttpClient client, String base, int port) {
         return send("GET", path, "", headers);
     }
 
-    /** Single quotes in the body stand for double ones. */
+    /** Single quotes in the body stand for double ones. Each JSON reply of the API is checked against its description. */
     Response send(String method, String path, String body, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
@@ -75,7 +75,12 @@ record Http(HttpClient client, String base, int port) {
         }
         HttpResponse<String> response = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .join();
-        return new Response(response.statusCode(), response.body());
+        Response reply = new Response(response.statusCode(), response.body());
+        boolean json = response.headers().firstValue("content-type").orElse("").startsWith("application/json");
+        if (json && path.startsWith("/v1/") && !reply.body().isEmpty()) {
+            OpenApi.check(method, response.uri().getRawPath(), reply);
+        }
+        return reply;
     }
 
     double metric(String name) {

@@ -148,6 +148,17 @@ class RedisClientsTest {
                 .matches("-ERR .*no transactions.*\r\n-ERR not run.*\r\n-ERR .*\r\n:0\r\n");
     }
 
+    @Test
+    void aScriptIsRefusedInWordsThatNoClientRetries() throws IOException {
+        assertThat(Http.raw(rig.respPort(), "EVALSHA 00 0\r\n")).startsWith("-ERR Meander runs no scripts");
+    }
+
+    @Test
+    void aBinaryMemberIsRefusedWithTheRemedy() throws IOException {
+        assertThat(Http.raw(rig.respPort(), "*3\r\n$6\r\nGEOPOS\r\n$1\r\nk\r\n$2\r\n\3\261\r\n"))
+                .contains("not valid UTF-8", "StringCodec");
+    }
+
     private Jedis jedis(RedisProtocol protocol) {
         return new Jedis(
                 "127.0.0.1",

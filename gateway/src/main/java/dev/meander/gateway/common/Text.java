@@ -17,8 +17,13 @@ public final class Text {
 
     /** Refuses malformed bytes, since replacing them would make two names one. */
     public static String utf8(String what, byte[] bytes) {
+        return utf8(what, bytes, "");
+    }
+
+    /** The same, with advice that ends the refusal's message. */
+    public static String utf8(String what, byte[] bytes, String advice) {
         if (!Utf8.isWellFormed(bytes)) {
-            throw invalid(what + " is not valid UTF-8");
+            throw invalid(what + " is not valid UTF-8" + advice);
         }
         return new String(bytes, UTF_8);
     }

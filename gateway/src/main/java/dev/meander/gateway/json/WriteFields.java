@@ -134,7 +134,8 @@ public final class WriteFields {
             }
             default -> throw invalid("op must be put, patch or delete, not " + Errors.quote(op));
         };
-        write = fields == null ? write : write.fields(fields);
+        // Generated clients send an empty object with every write, deletes included.
+        write = fields == null || fields.isEmpty() ? write : write.fields(fields);
         write = ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds);
         for (String each : where) {
             write = write.where(each);

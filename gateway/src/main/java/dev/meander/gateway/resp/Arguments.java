@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One command, read from left to right. Where Redis has a message for a mistake, the same one is given. */
 final class Arguments {
+    private static final String CODEC_ADVICE =
+            "; have the client send text, as with Redisson's StringCodec or Spring's StringRedisSerializer";
+
     /** In lower case. */
     final String name;
     /** What is reserved for it until it ends: by the decoder, and for its results. */
@@ -48,7 +51,7 @@ final class Arguments {
     }
 
     String key() {
-        String key = Text.utf8("the key", bytes());
+        String key = Text.utf8("the key", bytes(), CODEC_ADVICE);
         firstKey = firstKey == null ? key : firstKey;
         return key;
     }
@@ -60,7 +63,7 @@ final class Arguments {
     }
 
     String member() {
-        return Text.utf8("the member", bytes());
+        return Text.utf8("the member", bytes(), CODEC_ADVICE);
     }
 
     String text() {

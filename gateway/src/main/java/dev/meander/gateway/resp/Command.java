@@ -62,7 +62,7 @@ record Command(
     static Command find(Arguments arguments) {
         Command command = ALL.get(arguments.name);
         if (command == null) {
-            throw invalid("unknown command " + Errors.quote(arguments.name) + ": " + advice(arguments.name));
+            throw invalid(refusal(arguments.name));
         }
         if (arguments.remaining() < command.minArguments || arguments.remaining() > command.maxArguments) {
             throw invalid("wrong number of arguments for '" + arguments.name + "' command");
@@ -74,13 +74,20 @@ record Command(
         return kind == Kind.GREETING || kind == Kind.LOCAL;
     }
 
+    /** Scripts are not called unknown commands, since Redisson then sends them again without end. */
+    private static String refusal(String name) {
+        return switch (name) {
+            case "eval", "eval_ro", "evalsha", "evalsha_ro", "fcall", "fcall_ro", "script", "function" ->
+                "Meander runs no scripts. To change an item only if it is unchanged, use if_version over HTTP";
+            default -> "unknown command " + Errors.quote(name) + ": " + advice(name);
+        };
+    }
+
     private static String advice(String name) {
         return switch (name) {
             case "multi", "exec", "discard", "watch", "unwatch" ->
                 "Meander has no transactions. Pipeline without one (in redis-py, pipeline(transaction=False)),"
                         + " or use GEOADD NX or a conditional write over HTTP";
-            case "eval", "evalsha", "fcall", "script", "function" ->
-                "Meander runs no scripts. To change an item only if it is unchanged, use if_version over HTTP";
             case "expire", "pexpire", "expireat", "ttl" ->
                 "a key cannot expire, but a member can: give it ttl_s over HTTP, which GEOADD keeps";
             case "geosearchstore" -> GeoQuery.NO_STORE;
