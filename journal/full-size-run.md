@@ -148,3 +148,15 @@ Two wrong signals also showed. `status` said throughout that the loss of one zon
 2. Bound how many servers may step aside at once. When a large part of the cluster is late, none is a straggler, and moving leads only adds work.
 3. Start a simulated 400 into the peak with slow processors that then recover, and require it to settle.
 4. Only then ask the machines again. A tenth of the data, with ranges a tenth as large, loads in two minutes and would answer most of it.
+
+## The second attempt
+
+Since then, [only one server of a range steps aside](stragglers.md), a client's [extra requests have a budget](packets.md), [tiny crowds stay put](crowds-on-two-cores.md), and an import's layout has a larger sample.
+
+The first run also had a flaw that we found only afterwards. With over 256 machines, this virtual network sets links up on demand, and delays a packet on a link that has been silent for half a minute, by seconds if many start at once.
+So the servers now run two to a machine of four cores and 16 GB. Each still has two cores and the heap of a machine of 8 GB, and 400 of them fit below that limit with their load.
+
+**On 24 such servers,** as a rehearsal of every script: does the stadium now fail no call, and what do the load machines need?
+
+**On 400, with 2 billion items:** was the cluster too slow, or too cold? The load rises in steps that are each held, and then questions 5 and 6 are asked again. One machine cannot answer that, and the simulator
+[did not reproduce](packets.md) the packets of the first run.
