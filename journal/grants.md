@@ -47,3 +47,31 @@ Release 0.4.0 knows no grant's digest, so it can only refuse such a token.
 A large grid or tile has its layers recorded for an hour or two, with only the right to read. That stays. It changes no item, the same token can do it with one call of the feed, and
 `history.mb` bounds it. Otherwise every public map would need a token that can write, or would read each name that it counts. A grant must name its layers, so it cannot ask for all.
 What remains is that layers share the history's room, so recording a busy one shortens every feed's reach.
+
+## What the check costs
+
+All figures here are from a shared, busy machine. A loop over parsed requests, in three rounds:
+
+| Token | A search of one layer | One write |
+|---|---|---|
+| `write` | 7 to 9 ns | 5 to 13 ns |
+| A grant | 21 to 36 ns | 82 to 123 ns |
+
+The servers reckon 15 µs for receiving and answering a request. The peak mix itself was not timed before and after. A real gateway of 0.4.0 beside new servers took the read token, and answered a grant's with 401.
+
+## Sharing a busy server: measured, not built
+
+In 0.4.0, eight callers that counted a large layer raised another's median from 1.5 ms to between 15 and 31. The trial below is like it, but not the same: three servers, a gateway and all callers on 8 cores, with TLS.
+Eight callers count a million items without a pause, and one searches 800 m of a small layer. Every answer was checked. Each cell has three rounds of 3 s, in ms.
+
+| The one caller | Median | p99 | Counts done |
+|---|---|---|---|
+| Java, alone, with the `write` token | 0.62, 0.63, 0.57 | 1.3, 1.2, 1.0 | |
+| Java, alone, with a grant | 0.59, 0.61, 0.54 | 1.2, 1.1, 1.0 | |
+| Java, beside eight counts | 1.02, 0.54, 0.60 | 24, 7.8, 7.3 | 36, 96, 103 |
+| HTTP, alone | 1.7, 1.3, 1.5 | 2.8, 2.1, 4.3 | |
+| HTTP, beside eight counts | 6.1, 2.5, 4.1 | 64, 14, 22 | 50, 86, 65 |
+| HTTP, beside eight grids of zoom 0 | 4.4, 1.9, 2.2 | 25, 8.9, 8.6 | 560, 2,233, 2,298 |
+
+So the servers already keep the median, since later pages give way to small reads. Most of what is left arises behind a gateway, whose callers share threads and links, and through which a count draws every name.
+Two steps are open. A large count could be a grid, which was some 30 times cheaper here once warm, but every count would then start its layer's history. And `ReadQueue` could have a lane for each token as well as each range, against a flood of small reads.

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.ClusterMap;
 import dev.meander.storage.Changes;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessTable;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Server;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ControlStateTest {
@@ -32,6 +35,20 @@ class ControlStateTest {
         enroll(LISTED.toBuilder().setState(Server.State.DRAINING).setRevision(1 << 16));
 
         assertThat(map.server(7).getState()).isEqualTo(Server.State.DRAINING);
+    }
+
+    @Test
+    void aGrantThatComesAgainAfterItsRevocationStaysRevoked() {
+        AccessTable granted = AccessTable.newBuilder()
+                .setId(1)
+                .addGrants(AccessGrant.newBuilder().setName("a"))
+                .build();
+        AccessTable revoked = AccessTable.newBuilder().setId(2).setReplaces(1).build();
+        for (AccessTable table : List.of(granted, revoked, granted)) {
+            state.apply(Command.newBuilder().setAccess(table).build(), new Changes());
+        }
+
+        assertThat(new ControlState(state.meta(), map).access()).isEqualTo(revoked);
     }
 
     private void enroll(Server.Builder server) {
