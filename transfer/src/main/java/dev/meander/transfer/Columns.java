@@ -109,7 +109,8 @@ final class Columns {
         boolean needed = field == Field.ID || field == Field.LAT || field == Field.LON;
         if (found.isEmpty() && (needed || !wanted.isEmpty())) {
             throw new BadFileException("there is no " + (wanted.isEmpty() ? field.label() : quote(wanted)) + " among "
-                    + quote(names) + "; name the " + field.label() + " with " + field.flag());
+                    + quote(names) + "; name the " + field.label() + " with " + field.flag()
+                    + (field == Field.LAT ? ", or a cell with both coordinates with " + Field.POSITION.flag() : ""));
         }
         if (!found.isEmpty()) {
             Place place = found.getFirst();
@@ -333,8 +334,9 @@ final class Columns {
                         .toList();
             }
         }
-        String properties = JsonRecord.PROPERTIES + ".";
-        return wanted.startsWith(properties) ? find(wanted.substring(properties.length()), names) : List.of();
+        boolean inProperties =
+                wanted.startsWith(JsonRecord.PROPERTIES + ".") || wanted.startsWith(JsonRecord.ATTRIBUTES + ".");
+        return inProperties ? find(wanted.substring(wanted.indexOf('.') + 1), names) : List.of();
     }
 
     private static List<Place> named(String wanted, List<String> names) {

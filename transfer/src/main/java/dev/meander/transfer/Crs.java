@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** How files name a coordinate reference system other than WGS 84 degrees. */
 final class Crs {
-    static final String CONVERT = "convert the file first, as with ogr2ogr -t_srs EPSG:4326";
+    private static final String CONVERT = "convert the file first, as with ogr2ogr -t_srs EPSG:4326";
     static final String FOREIGN = " names a system of coordinates other than WGS 84 degrees; " + CONVERT;
     static final String OVERRIDE = ", or give --assume-wgs84 to take its numbers as they are";
 

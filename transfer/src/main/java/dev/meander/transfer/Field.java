@@ -13,7 +13,19 @@ public enum Field {
     /** Both coordinates in one cell. Looked for only where neither has a column of its own. */
     POSITION(
             List.of("geometry", "geom", "thegeom", "wkt", "latlon", "latlng", "latlong", "lonlat", "lnglat", "longlat"),
-            List.of("position", "location", "loc", "point", "geopoint", "coordinates", "coords", "georeference")),
+            List.of(
+                    "position",
+                    "location",
+                    "loc",
+                    "point",
+                    "geopoint",
+                    "coordinates",
+                    "coords",
+                    "georeference",
+                    "wkbgeometry",
+                    "geog",
+                    "latitudelongitude",
+                    "longitudelatitude")),
     VALUE(List.of("value"), List.of()),
     VALUE_BASE64(List.of("valuebase64"), List.of()),
     /** A JSON object. */

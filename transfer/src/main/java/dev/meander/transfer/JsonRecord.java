@@ -6,12 +6,14 @@ import java.util.List;
 
 /**
  * A JSON object or array as the cells of a row. An array's columns are named by their numbers. The members of {@code
- * properties} are columns too, and in a GeoJSON feature those with a value win over the feature's own.
+ * properties} are columns too, and in a GeoJSON feature those with a value win over the feature's own. So are
+ * the {@code attributes} of an ArcGIS feature, which is known by the {@code x} of its geometry.
  */
 final class JsonRecord extends AbstractList<String> {
     static final int MAX_MEMBERS = 1000;
     static final String GEOMETRY = "geometry";
     static final String PROPERTIES = "properties";
+    static final String ATTRIBUTES = "attributes";
 
     final List<String> names = new ArrayList<>();
     final List<JsonValue> values = new ArrayList<>();
@@ -25,6 +27,7 @@ final class JsonRecord extends AbstractList<String> {
     boolean overfull;
 
     private List<JsonValue> properties = List.of();
+    private String propertiesName = PROPERTIES;
 
     JsonRecord(JsonValue value) {
         this(value.children(), value.isArray());
@@ -33,14 +36,21 @@ final class JsonRecord extends AbstractList<String> {
     JsonRecord(List<JsonValue> members, boolean numbered) {
         boolean geometry = false;
         boolean feature = false;
+        boolean arcGis = false;
+        boolean hasProperties = false;
         for (JsonValue member : members) {
             geometry |= member.name.equals(GEOMETRY) && (member.isObject() || member.isNull());
             feature |= member.name.equals("type") && member.text().equals("Feature");
+            arcGis |= member.name.equals(GEOMETRY) && member.isObject() && member.get("x") != null;
+            hasProperties |= member.name.equals(PROPERTIES);
+        }
+        if (arcGis && !hasProperties) {
+            propertiesName = ATTRIBUTES;
         }
         hasGeometry = geometry;
         isFeature = feature;
         for (JsonValue member : members) {
-            if (member.name.equals(PROPERTIES) && (member.isObject() || member.isNull())) {
+            if (member.name.equals(propertiesName) && (member.isObject() || member.isNull())) {
                 properties = member.children();
             } else if (!geometry || !(member.name.equals("type") || member.name.equals("bbox"))) {
                 put(numbered ? Integer.toString(names.size() + 1) : member.name, member);
@@ -54,7 +64,7 @@ final class JsonRecord extends AbstractList<String> {
                 if ((geometry || feature || get(own).isEmpty()) && !property.name.equals(GEOMETRY)) {
                     values.set(own, property);
                 } else {
-                    put(PROPERTIES + "." + property.name, property);
+                    put(propertiesName + "." + property.name, property);
                 }
             }
         }
@@ -71,7 +81,7 @@ final class JsonRecord extends AbstractList<String> {
     /** From the object to this column's value. */
     String path(int column) {
         JsonValue value = values.get(column);
-        return properties.contains(value) ? PROPERTIES + "." + value.name : value.name;
+        return properties.contains(value) ? propertiesName + "." + value.name : value.name;
     }
 
     @Override

@@ -21,8 +21,14 @@ record Position(String lat, String lon) {
     /** As in 48.1N 11.6E, also with minutes and seconds. */
     private static final Pattern LETTERED = Pattern.compile("\\d[^A-Za-z]{0,30}+[NS]\\W{1,3}+\\d[^A-Za-z]{0,30}+[EWO]");
 
-    /** Well-known binary in hexadecimal, as PostGIS prints it: a byte order, a type, perhaps an SRID, and numbers. */
-    private static final Pattern WKB = Pattern.compile("0[01](?:\\p{XDigit}{8}){5,10}");
+    /**
+     * Well-known binary in hexadecimal, as PostGIS prints a geometry or its bytes: a byte order, a type, perhaps an SRID, and
+     * numbers. In a multipoint the numbers are a count, and then come the points.
+     */
+    private static final Pattern WKB = Pattern.compile("(?:\\\\x)?(0[01](?:\\p{XDigit}{2}){20,49})");
+
+    private static final int WKB_POINT = 1;
+    private static final int WKB_MULTIPOINT = 4;
 
     private static final int WKB_HAS_SRID = 0x20000000;
 
@@ -42,14 +48,16 @@ record Position(String lat, String lon) {
         Matcher point = WKT.matcher(text);
         if (point.matches()) {
             return new Position(point.group(2), point.group(1));
-        } else if (WKB.matcher(text).matches()) {
-            return ofBinary(column, text);
+        }
+        Matcher binary = WKB.matcher(text);
+        if (binary.matches()) {
+            return ofBinary(column, text, ByteBuffer.wrap(HexFormat.of().parseHex(binary.group(1))));
         }
         List<String> pair = pair(text);
         if (!pair.isEmpty()) {
             if (hasLatitudeFirst(column)) {
                 return new Position(pair.getFirst(), pair.getLast());
-            } else if (Columns.plain(column).matches("(long?|lng)lat")) {
+            } else if (Columns.plain(column).matches("(long?|lng|longitude)lat(itude)?")) {
                 return new Position(pair.getLast(), pair.getFirst());
             }
             throw new IllegalArgumentException("the position " + Columns.quote(text) + " does not say which number is"
@@ -75,21 +83,26 @@ record Position(String lat, String lon) {
         return pair.isEmpty()
                 ? ANY_WKT.matcher(text).lookingAt()
                         || LETTERED.matcher(text).matches()
-                        || (WKB.matcher(text).matches() && text.matches("(?:0101|0000000001).*"))
+                        || (WKB.matcher(text).matches() && text.matches("(?:\\\\x)?(?:0101.{6}|0000000001)(?:.{8})++"))
                 : pair.stream().noneMatch(number -> Double.isNaN(Coordinate.fraction(number)));
     }
 
     static boolean hasLatitudeFirst(String column) {
-        return Columns.plain(column).matches("lat(lon|lng).*");
+        return Columns.plain(column).matches("lat(itude)?(lon|lng).*");
     }
 
-    private static Position ofBinary(String column, String hex) {
-        ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(hex));
+    private static Position ofBinary(String column, String hex, ByteBuffer bytes) {
         int type = bytes.order(bytes.get() == 0 ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN)
                 .getInt();
         if ((type & WKB_HAS_SRID) != 0 && bytes.getInt() != 4326) {
             throw new IllegalArgumentException(Columns.quote(column) + Crs.FOREIGN);
-        } else if ((type & 0xFFFF) % 1000 != 1 || bytes.remaining() < 2 * Double.BYTES) {
+        }
+        int shape = (type & 0xFFFF) % 1000;
+        if (shape == WKB_MULTIPOINT && bytes.getInt() == 1 && bytes.remaining() > 2 * Double.BYTES) {
+            return ofBinary(column, hex, bytes);
+        } else if (shape != WKB_POINT
+                || bytes.remaining() < 2 * Double.BYTES
+                || bytes.remaining() % Double.BYTES != 0) {
             throw notAPoint(hex);
         }
         String lon = Double.toString(bytes.getDouble());

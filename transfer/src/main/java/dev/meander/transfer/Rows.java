@@ -94,7 +94,9 @@ final class Rows {
     /** Throws if the cell or member names another system of coordinates. */
     void checkCrs(long line, String name, JsonValue value) {
         if (value.name.equals("transform") && value.get("scale") != null && value.get("translate") != null) {
-            throw new BadFileException("line " + line + ": positions are on a grid, as in TopoJSON; " + Crs.CONVERT);
+            throw new BadFileException(
+                    "line " + line + ": positions are on a grid, as in TopoJSON; convert the file first, as with"
+                            + " ogr2ogr items.geojsonl FILE");
         } else if (!overrides.assumeWgs84() && crs.isForeign(name, value)) {
             throw new BadFileException("line " + line + ": " + Columns.quote(name) + Crs.FOREIGN + Crs.OVERRIDE);
         }

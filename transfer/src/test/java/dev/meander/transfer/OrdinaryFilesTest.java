@@ -52,6 +52,11 @@ class OrdinaryFilesTest {
                 "{`type`:`Feature`,`id`:`a`,`items`:[1,2]," + POINT + "}",
                 "id,geom\na,0101000020E61000000000000000000040000000000000F03F\n",
                 "id,geom\na,000000000140000000000000003FF0000000000000\n",
+                "id,wkb_geometry\na,\\x0101000020e61000000000000000000040000000000000f03f\n",
+                "id,geog\na,0104000020E61000000100000001010000000000000000000040000000000000F03F\n",
+                "id,`Latitude, Longitude`\na,`1, 2`\n",
+                "id,longitude_latitude\na,2 1\n",
+                "{`geometryType`:`esriGeometryPoint`,`features`:[{`attributes`:{`ID`:`a`,`x`:7},`geometry`:{`x`:2,`y`:1}}]}",
                 "{`id`:`a`,`geometry`:{`x`:2,`y`:1,`spatialReference`:{`wkid`:4326}}}",
                 "{`id`:`a`,`geometry`:{`location`:{`lat`:1,`lng`:2}}}",
                 "{`features`:[`wifi`],`id`:`a`,`lat`:1,`lon`:2}",
@@ -75,6 +80,9 @@ class OrdinaryFilesTest {
                 "id,@id,lat,lon\na,b,1,2\n",
                 "id,position\na,`1, 2`\n",
                 "id,geom\na,0101000020110F00000000000000000040000000000000F03F\n",
+                "id,geom\na,0104000020110F00000100000001010000000000000000000040000000000000F03F\n",
+                "id,geom\na,0104000020E61000000200000001010000000000000000000040000000000000F03F\n",
+                "id,geom\na,0101000020E61000000000000000000040000000000000F03F00\n",
                 "id,wkt\na,SRID=3857;POINT (2 1)\n",
                 "id,wkt\na,`MULTIPOINT (2 1, 4 3)`\n",
                 "{`id`:NaN,`lat`:1,`lon`:2}",
@@ -136,6 +144,15 @@ class OrdinaryFilesTest {
                 .containsExactly("k/a 1.0 2.0 ", "l/b 3.0 4.0 ");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"OBJECTID", "attributes.OBJECTID"})
+    void theAttributesOfAnArcGisFeatureAreColumns(String id) {
+        String feature = "{`attributes`:{`OBJECTID`:7,`NAME`:`well`},`geometry`:{`x`:2,`y`:1}}";
+        assertThat(Reading.with("a.json", "{`features`:[" + feature + "]}", "--id-column=" + id, "--value-column=NAME")
+                        .items())
+                .containsExactly("default/7 1.0 2.0 well");
+    }
+
     @Test
     void aPathWithDotsReachesIntoAnObject() {
         Map<Field, String> paths = Map.of(Field.ID, "key.n", Field.LAT, "at.gps.1", Field.LON, "at.gps.0");
@@ -164,6 +181,8 @@ class OrdinaryFilesTest {
         "3C3F786D6C20,KML",
         "504152311504,Parquet",
         "425A6839314159265359,bzip2",
+        "6667620366676201,FlatGeobuf",
+        "53514C69746520666F726D6174203300,-preserve_fid",
         "28B52FFD,zstd",
         "1F8B08,gzip",
         "0000270A,shapefile"
