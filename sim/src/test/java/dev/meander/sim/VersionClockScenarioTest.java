@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,22 @@ class VersionClockScenarioTest {
         stage.put(bike(1), stage.town.place());
         WriteCopy inDoubt = restartUnderAWrite(stage, _ -> {});
         long loaded = loadNow(stage, Edit.put(bike(0), stage.town.place())).version();
+        inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
+
+        assertThat(get(stage).orElseThrow().version()).isEqualTo(loaded);
+    }
+
+    @Test
+    void aWriteInDoubtDoesNotUndoItsItemAmongOthersOfALoad() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(1), stage.town.place());
+        WriteCopy inDoubt = restartUnderAWrite(stage, _ -> {});
+        List<Edit> puts = IntStream.concat(IntStream.range(2, 100), IntStream.of(0))
+                .mapToObj(i -> Edit.put(bike(i), stage.town.place()))
+                .toList();
+        CompletableFuture<List<Outcome>> outcomes = new CompletableFuture<>();
+        stage.client.load(puts, outcomes::complete);
+        long loaded = await(stage, outcomes).getLast().version();
         inDoubt.deliverTo(stage.leader(bike(0).stored().homeKey()));
 
         assertThat(get(stage).orElseThrow().version()).isEqualTo(loaded);
