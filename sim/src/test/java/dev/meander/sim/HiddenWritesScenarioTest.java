@@ -26,7 +26,6 @@ import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
@@ -102,6 +101,7 @@ class HiddenWritesScenarioTest {
         world.runFor(5 * SECONDS);
         hide(List.of(partner), true, 4 * SECONDS);
         assertThat(saved).isEmpty();
+        Vouches.giveIfAsked(stage.cluster, restored);
         assertThat(restored.host().confirmed()).isTrue();
     }
 
@@ -281,11 +281,7 @@ class HiddenWritesScenarioTest {
         restored.start();
         world.runFor(20 * SECONDS);
 
-        if (version < Protocol.SINCE_0_5) {
-            assertNoAnswerLacks(owed);
-        } else {
-            KnownIssue.shows("could not find the following", () -> assertNoAnswerLacks(owed));
-        }
+        assertNoAnswerLacks(owed);
     }
 
     /** Servers of one zone share no range, so most of these recorders have never sighted each other. */
@@ -462,6 +458,7 @@ class HiddenWritesScenarioTest {
         setBack(copy, heal);
         world.runFor(10 * SECONDS);
         restored.start();
+        Vouches.giveIfAsked(stage.cluster, restored);
         world.runFor(20 * SECONDS);
         Result after = stage.client.readNow(SEARCH);
         assertThat(after.error()).isNull();

@@ -256,21 +256,31 @@ class OutageScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"1, 6, 0", "2, 9, 500", "3, 12, 500", "4, 12, 1600", "5, 24, 0", "6, 24, 1000"})
-    void twoServersOfARangeDieAndOneReturns(long seed, int servers, long gapMillis) {
+    void oneOfTwoServersThatDiedTogetherNeedsOneVouch(long seed, int servers, long gapMillis) {
         start(seed, servers);
         List<Machine> pair = stage.cluster.holders(stage.world.pick(stage.cluster.ranges(Span.GROUND)));
         losePower(pair.subList(0, 1), gapMillis);
+        losePower(pair.subList(1, 2), 0);
+        assertOneVouchServesWithout(List.of(pair.get((int) seed % 2)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "2, 9", "3, 12", "4, 24"})
+    void twoServersOfARangeDieInTurnAndOneReturns(long seed, int servers) {
+        start(seed, servers);
+        List<Machine> pair = stage.cluster.holders(stage.world.pick(stage.cluster.ranges(Span.GROUND)));
+        losePower(pair.subList(0, 1), 3000);
         losePower(pair.subList(1, 2), 0);
         assertServesWithout(List.of(pair.get((int) seed % 2)));
     }
 
     @ParameterizedTest
     @CsvSource({"1, 9, 500", "2, 12, 500", "3, 12, 1700", "4, 24, 0"})
-    void aZoneDiesAndOneMoreServerReboots(long seed, int servers, long gapMillis) {
+    void aServerThatDiedTogetherWithAZoneNeedsOneVouch(long seed, int servers, long gapMillis) {
         start(seed, servers);
         losePower(zone(1), gapMillis);
         losePower(zone(2).subList(0, 1), 0);
-        assertServesWithout(zone(1));
+        assertOneVouchServesWithout(zone(1));
     }
 
     @ParameterizedTest
@@ -278,12 +288,21 @@ class OutageScenarioTest {
     void oneOfTwoZonesThatDiedTogetherNeedsOneVouch(long seed, int servers, long gapMillis) {
         start(seed, servers);
         losePower(zone(1), gapMillis);
-        losePower(zone(2), 5000);
-        zone(2).forEach(Machine::start);
+        losePower(zone(2), 0);
+        assertOneVouchServesWithout(zone(1));
+    }
+
+    /** The others would know no more if the two sides had gone on, and every machine but the dead had then been set back. */
+    private void assertOneVouchServesWithout(List<Machine> dead) {
+        stage.world.runFor(5 * SECONDS);
+        List<Machine> back = stage.cluster.machines.stream()
+                .filter(machine -> !machine.up() && !dead.contains(machine))
+                .toList();
+        back.forEach(Machine::start);
         stage.world.runFor(10 * SECONDS);
-        assertThat(zone(2)).anyMatch(machine -> machine.host().diskState().getVouchable());
+        assertThat(back).anyMatch(machine -> machine.host().diskState().getVouchable());
         Vouches.giveToAll(stage.cluster);
-        assertServesWithout(zone(1));
+        assertServesWithout(dead);
     }
 
     @ParameterizedTest

@@ -13,21 +13,27 @@ import java.util.random.RandomGenerator;
 record SiteOutages(Rig rig, Outages outages, RandomGenerator random) {
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
+    /** A server that runs on for so long after a peer has parted from it, and the others have saved that. */
+    private static final int APART_MILLIS = 4000;
+
     /** All die at once, and one zone stays dead. */
     String zoneStaysDown() {
         List<String> dead = zones().getFirst();
         rig.kill(rig.servers());
-        return expectServiceWithout(dead, rig.servers());
+        return expectServiceWithout(dead, rig.servers(), true);
     }
 
     /** The zones die one after another, and one server of the last stays dead. */
     String fadingPower() {
         List<List<String>> zones = zones();
+        List<Integer> gaps = new ArrayList<>();
         for (List<String> zone : zones) {
             rig.kill(zone);
-            Tasks.sleep(random, 1000, 5000);
+            gaps.add(random.nextInt(1000, 5000));
+            Tasks.sleep(Duration.ofMillis(gaps.getLast()));
         }
-        return expectServiceWithout(zones.getLast().subList(0, 1), rig.servers());
+        boolean apart = zones.size() > 1 && gaps.get(zones.size() - 2) >= APART_MILLIS;
+        return expectServiceWithout(zones.getLast().subList(0, 1), rig.servers(), apart);
     }
 
     /** A zone stays dead, and a server of another dies with it and returns. */
@@ -37,7 +43,7 @@ record SiteOutages(Rig rig, Outages outages, RandomGenerator random) {
         rig.kill(zones.getFirst());
         Tasks.sleep(random, 0, 1000);
         rig.kill(one);
-        return expectServiceWithout(zones.getFirst(), one);
+        return expectServiceWithout(zones.getFirst(), one, false);
     }
 
     private List<List<String>> zones() {
@@ -49,11 +55,13 @@ record SiteOutages(Rig rig, Outages outages, RandomGenerator random) {
 
     /**
      * It may take `vouch` only where the dead and one more server could have gone on by themselves: if they are a quorum,
-     * or were serving without a replica that a busy machine had slowed.
+     * or were serving without a replica that a busy machine had slowed, or their end is not {@code witnessed}.
+     *
+     * @param witnessed whether the dead stopped with all the others, or well apart from their peers
      */
-    private String expectServiceWithout(List<String> dead, List<String> killed) {
+    private String expectServiceWithout(List<String> dead, List<String> killed, boolean witnessed) {
         int servers = rig.servers().size();
-        boolean unaided = servers > 4 && 2 * (dead.size() + 1) <= servers;
+        boolean unaided = witnessed && servers > 4 && 2 * (dead.size() + 1) <= servers;
         List<Place> sample = outages.sample(random);
         rig.start(killed.stream().filter(server -> !dead.contains(server)).toList());
         long end = outages.recorder().now() + LIMIT.toNanos();

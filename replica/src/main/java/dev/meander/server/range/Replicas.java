@@ -672,12 +672,6 @@ public final class Replicas {
         }
 
         @Override
-        public boolean holdsForOwnHomes(Predicate<Members> test) {
-            return table.overlapping(Span.HOMES).stream()
-                    .allMatch(home -> test.test(home.raft().members()));
-        }
-
-        @Override
         public void pairRecorded() {
             all().stream().filter(replica -> replica.raft().isLeader()).forEach(Replica::wake);
         }

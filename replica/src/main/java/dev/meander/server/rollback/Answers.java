@@ -59,52 +59,33 @@ final class Answers {
     /**
      * Whether each report that has been recorded has reached a server that answers. A disk that has joined since this one
      * stopped has missed those reports, and one that has been replaced or given up may have been among their recorders.
-     *
-     * @param remembers whether a server that answers cannot have lost a report to an old copy of its own disk
      */
-    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart, LongPredicate remembers) {
+    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart) {
         Set<Long> listed = listedAtStart.stream().map(Server::getId).collect(toSet());
         Recorders recorders = new Recorders(holders.with(
                 listedAtStart.stream().filter(Answers::hasLeft).collect(toMap(Server::getId, Server::getZone))));
-        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node) || !remembers.test(node));
+        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node));
     }
 
     private static boolean hasLeft(Server server) {
         return server.getState() == Server.State.REPLACED || server.getState() == Server.State.GONE;
     }
 
-    /**
-     * Whether each write to this ground range is known to a server that answers, unless this server was one of a pair.
-     *
-     * @param suspect peers that stopped when this server did. One may not have synced what it had received, or may be an old
-     *     copy too, so it cannot speak for a range that it shares with this server and a silent one.
-     * @param parted whether a silent voter had parted from this server, so that the three cannot have gone on together
-     */
-    boolean speakFor(Members ground, Set<Long> suspect, LongPredicate parted) {
+    /** Whether each write to this ground range is known to a server that answers, unless this server was one of a pair. */
+    boolean speakFor(Members ground) {
         List<Long> others = DiskPeers.votersOf(ground)
                 .distinct()
                 .filter(node -> node != self)
                 .toList();
-        List<Long> silent = others.stream().filter(node -> !answers(node)).toList();
-        boolean own = DiskPeers.votersOf(ground).anyMatch(node -> node == self);
-        boolean inDoubt = own && !silent.stream().allMatch(node -> hadParted(node, parted));
-        return silent.size() <= 1
-                && others.stream().anyMatch(node -> answers(node) && !(inDoubt && suspect.contains(node)));
+        long silent = others.stream().filter(node -> !answers(node)).count();
+        return silent <= 1 && silent < others.size();
     }
 
-    /** Likewise for a home of this server. With two voters silent it cannot serve, and the next to start decides. */
-    boolean speakForHome(Members home, Set<Long> suspect, LongPredicate parted) {
-        return DiskPeers.votersOf(home)
-                                .distinct()
-                                .filter(node -> node != self && !answers(node))
-                                .count()
-                        != 1
-                || speakFor(home, suspect, parted);
-    }
-
-    /** Whether the node had parted from this server, by the word of the peers or the last report of either. */
-    boolean hadParted(long node, LongPredicate byPeers) {
-        return byPeers.test(node) || reportsParting(self, node) || reportsParting(node, self);
+    /** Whether each of these that is silent had parted from this server, by the word of the peers or the last report of either. */
+    boolean silentHadParted(Set<Long> voters, LongPredicate byPeers) {
+        return voters.stream()
+                .filter(node -> !answers(node))
+                .allMatch(node -> byPeers.test(node) || reportsParting(self, node) || reportsParting(node, self));
     }
 
     /** Whether the sender's last report says that it has parted from the other, and the other's shows no later meeting. */

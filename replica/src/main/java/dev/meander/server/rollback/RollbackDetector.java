@@ -64,8 +64,6 @@ public final class RollbackDetector {
         /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
         boolean holdsForAllGround(Predicate<Members> test);
 
-        boolean holdsForOwnHomes(Predicate<Members> test);
-
         /** {@link #mayCommitWith} has become true for some partner. */
         void pairRecorded();
 
@@ -101,7 +99,6 @@ public final class RollbackDetector {
     private final ForkGracePeriod gracePeriod;
     private final PairReporter reporter;
     private final PairRecords records;
-    private final Uptimes uptimes;
     private final long self;
     private final long boot;
     private final long syncsAtBoot;
@@ -180,7 +177,6 @@ public final class RollbackDetector {
         this.hearsay = new RelayedSyncCounts(saved.getHearsayList());
         this.reporter = new PairReporter(new ReporterOwner(), saved.getNode());
         this.records = new PairRecords(saved.getPairReportsList());
-        this.uptimes = new Uptimes(nowNanos);
         this.self = saved.getNode();
         this.boot = boot;
         this.syncsAtBoot = owner.syncedBatches();
@@ -473,7 +469,6 @@ public final class RollbackDetector {
                 testimonies.putIfAbsent(from, Testimony.getDefaultInstance());
             } else {
                 testimonies.put(from, batch.getTestimony());
-                uptimes.add(from, batch.getTestimony(), isFirstHand(batch.getTestimony()), nowNanos);
             }
             long reported = Answers.reportedSyncs(self, batch.getTestimony());
             if (verdict == Verdict.WAITING && reported > syncsAtBoot) {
@@ -522,9 +517,6 @@ public final class RollbackDetector {
                     .setTestimony(sightings.testimony(from, batch.getBoot()).toBuilder()
                             .setOutdated(verdict == Verdict.OUTDATED)
                             .addAllPairReports(batch.getUnconfirmed() ? records.about(from) : List.of()));
-            if (batch.getUnconfirmed() && owner.clusterVersion() >= Protocol.SINCE_0_5) {
-                sightings.addTimes(from, owner.batchTo(from, true).getTestimonyBuilder());
-            }
         }
         beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
         return true;
@@ -673,7 +665,7 @@ public final class RollbackDetector {
         }
         boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
-                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers))))) {
+                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers, current))))) {
             if ((!firstHand && !unheard.isEmpty()) || peers.mayHaveBeenMajority(self, starting)) {
                 withoutContinuity.run();
             }
@@ -713,36 +705,24 @@ public final class RollbackDetector {
     }
 
     /** Whether any write that this disk lacks would be known to one of the servers that have answered. */
-    private boolean clusterRulesOutLaterWrites(DiskPeers peers) {
+    private boolean clusterRulesOutLaterWrites(DiskPeers peers, List<Testimony> current) {
         Answers answers = new Answers(self, testimonies);
-        Map<Long, Testimony> ofPeers = Maps.filterKeys(testimonies, peers.all()::contains);
-        Set<Long> stopped = Set.copyOf(
-                Maps.filterValues(ofPeers, testimony -> isCurrent(testimony, savedLagBeats) && stoppedWithIt(testimony))
-                        .keySet());
-        boolean lostPower = !stopped.isEmpty() && stopped.size() == ofPeers.size();
-        boolean mostStopped = 2 * stopped.size() > ofPeers.size();
-        Set<Long> suspect = mostStopped ? Set.of() : stopped;
-        LongPredicate parted = node -> hadPartedFrom(List.of(node));
-        boolean siteStopped = mostStopped && ofPeers.keySet().stream().noneMatch(this::hasOutlivedThisDisk);
-        boolean mayHaveGoneOn = !siteStopped && !unheard.stream().allMatch(node -> answers.hadParted(node, parted));
-        LongPredicate remembers = node -> !mayHaveGoneOn || hasOutlivedThisDisk(node);
+        Collection<Testimony> ofPeers =
+                Maps.filterKeys(testimonies, peers.all()::contains).values();
+        long stopped = current.stream().filter(RollbackDetector::stoppedWithIt).count();
+        boolean lostPower = stopped > 0 && stopped == ofPeers.size();
+        boolean siteStopped = 2 * stopped > ofPeers.size()
+                && stopped == current.size()
+                && ofPeers.stream().noneMatch(Testimony::getFirstHand);
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
+                // Recorders may have been set back too, so the lack of a report proves nothing by itself.
+                && (siteStopped || answers.silentHadParted(voters, node -> hadPartedFrom(List.of(node))))
                 // After a loss of power there may be no map yet to count the holders by.
                 && (lostPower ? history.getPairReports() : history.getRecorders() == ownRecorders())
-                && answers.includeEveryReport(owner.holders(), owner.listedAtStart(), remembers)
+                && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
                 && !paired
-                && (lostPower
-                        || (owner.holdsForAllGround(ground -> answers.speakFor(ground, suspect, parted))
-                                && owner.holdsForOwnHomes(home -> answers.speakForHome(home, suspect, parted))));
-    }
-
-    /** Whether the node knows of a time after this disk's end. If not, the two may have been set back together. */
-    private boolean hasOutlivedThisDisk(long node) {
-        Testimony testimony = testimonies.getOrDefault(node, Testimony.getDefaultInstance());
-        return testimony.getFirstHand()
-                || (isCurrent(testimony, savedLagBeats) && !stoppedWithIt(testimony))
-                || uptimes.ranThroughout(node);
+                && (lostPower || owner.holdsForAllGround(answers::speakFor));
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {

@@ -7,8 +7,10 @@ import dev.meander.wire.PeerBatch;
 import dev.meander.wire.Testimony;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /** How far this server has seen the disks of others get. */
@@ -17,8 +19,8 @@ final class Sightings {
     private static final int BACKLOG_TICKS = 3;
 
     private final Map<Long, Sighting> byNode = new HashMap<>();
-    /** The nodes that have been sighted since this process last started or was paused, and when last. */
-    private final Map<Long, Long> firstHand = new HashMap<>();
+    /** The nodes that have been sighted since this process last started or was paused. */
+    private final Set<Long> firstHand = new HashSet<>();
 
     /** Those that no batch of the log has yet. */
     private final Map<Long, Sighting> unlogged = new HashMap<>();
@@ -26,7 +28,6 @@ final class Sightings {
     final Partings partings;
 
     private final long tickNanos;
-    private final long startNanos;
     private long awakeNanos;
     private long backlogEndNanos;
 
@@ -36,7 +37,6 @@ final class Sightings {
                 sighting.getNode(), sighting, (one, later) -> later.getSyncs() >= one.getSyncs() ? later : one));
         this.partings = new Partings(byNode.values());
         this.tickNanos = tickNanos;
-        this.startNanos = nowNanos;
         this.awakeNanos = nowNanos;
         this.backlogEndNanos = nowNanos;
     }
@@ -59,7 +59,7 @@ final class Sightings {
     boolean record(PeerBatch batch) {
         long node = batch.getFrom();
         if (awakeNanos >= backlogEndNanos) {
-            firstHand.put(node, awakeNanos);
+            firstHand.add(node);
         }
         partings.sighted(node);
         if (batch.hasParted()) {
@@ -106,7 +106,7 @@ final class Sightings {
     }
 
     Testimony testimony(long node, long boot) {
-        Testimony.Builder testimony = Testimony.newBuilder().setBoot(boot).setFirstHand(firstHand.containsKey(node));
+        Testimony.Builder testimony = Testimony.newBuilder().setBoot(boot).setFirstHand(firstHand.contains(node));
         if (partings.hasSighted(node) || of(node).hasParted()) {
             testimony.setParted(partings.of(node));
         }
@@ -114,18 +114,9 @@ final class Sightings {
         return (seen == null ? testimony : testimony.setBeat(seen.getBeat())).build();
     }
 
-    /** For the node's {@link Uptimes}. */
-    void addTimes(long node, Testimony.Builder testimony) {
-        testimony.setUptimeNanos(awakeNanos - startNanos);
-        Long sightedNanos = firstHand.get(node);
-        if (sightedNanos != null) {
-            testimony.setUnsightedNanos(awakeNanos - sightedNanos);
-        }
-    }
-
     Collection<Sighting> without(LongPredicate gone) {
         byNode.keySet().removeIf(gone::test);
-        firstHand.keySet().removeIf(gone::test);
+        firstHand.removeIf(gone::test);
         partings.forget(gone);
         return byNode.values();
     }

@@ -40,8 +40,8 @@
  *
  * <h2>What the cluster knows</h2>
  *
- * Peers see the same whether two servers die together or are cut off together. A cluster of over four servers can tell,
- * because two cannot go on without it:
+ * After an outage too few peers may be left to say so: a dead zone is half of them, and those that stopped earlier know nothing. A
+ * cluster of over four servers can make up for them, because two cannot go on without it:
  *
  * <ol>
  *   <li>A write is shown and acknowledged only once a ground range has committed it. That waits until all its voters
@@ -52,7 +52,8 @@
  *       each beat while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its
  *       partings.
  *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
- *       confirmed if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
+ *       confirmed if the silent voters had parted from it, by the word of a peer or the last report of either, or if most peers
+ *       that answer stopped with it and none outlived it; and if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
  *       most one that is silent, and (c) no report still pairs it with a silent server. A quorum means nothing
  *       among other servers, so (d) the recorders must be those of its last beat, and the voters that were in touch with
  *       it then must have had the same.
@@ -65,23 +66,18 @@
  * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
  * log, and no leader is elected without the entry.
  *
- * <p>A recorder may be an old copy too, and have forgotten the report. So for (a) it counts as silent unless it has outlived this
- * disk: it saw the server fall silent, or has run since before that ({@link dev.meander.server.rollback.Uptimes}). That is not
- * asked in the cases of the limit below: the silent voters had parted from this server, or most peers that answer stopped with
- * it and none outlived it.
+ * <p>That takes each server that answers at its word. But it may have been set back too, with its memory, or have stopped before it
+ * synced what it had received, and nothing shows that. So (a) to (d) confirm no disk by themselves, and one of two servers that die
+ * together waits. They only narrow the cases of the limit below, which the first two conditions are.
  *
  * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports end no pair with
  * that voter: recorders keep what it had said before, and that stands. The count that it had saved is still proof.
  *
- * <p>A voter counts as having an entry once it has received it, which may be before its sync. So in this server's own
- * ranges, a third voter that stopped with it does not satisfy (b), unless the silent voter had parted from this server,
- * by the word of the peers or the last report of either.
- *
  * <p>A home says by itself that an item is gone, and how many there are. Such an answer waits until the home's entries
  * have passed the same gate, so the same holds for them.
  *
- * <p>A loss of power must not need an operator, and is the limit below. So if most of the peers that answer stopped with
- * this server, the third voter counts all the same. If they all did, (b) is not needed, a report counts for (c) only if
+ * <p>A loss of power must not need an operator, and is the limit below. So if all the peers that answer stopped with
+ * this server, (b) is not needed, a report counts for (c) only if
  * some recorder outlived it, and (d) asks only that reports were required at its last beat.
  *
  * <h2>Several old copies</h2>

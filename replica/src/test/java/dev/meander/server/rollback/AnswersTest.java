@@ -3,9 +3,7 @@ package dev.meander.server.rollback;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.protocol.Ids;
 import dev.meander.server.base.ClusterQuorum;
-import dev.meander.wire.Members;
 import dev.meander.wire.PairReport;
 import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
@@ -90,15 +88,15 @@ class AnswersTest {
     @Test
     void aPartnersPartingCountsOnlyIfItHadSightedThisServer() {
         record(5, parting(false));
-        assertThat(aStoppedThirdSpeaks()).isFalse();
+        assertThat(partnerHadParted()).isFalse();
         record(5, parting(true));
-        assertThat(aStoppedThirdSpeaks()).isTrue();
+        assertThat(partnerHadParted()).isTrue();
     }
 
     @Test
     void aPartingStandsThroughThePartnersRestarts() {
         record(5, parting(true), parting(false).setBoot(1), parting(false).setBoot(2));
-        assertThat(aStoppedThirdSpeaks()).isTrue();
+        assertThat(partnerHadParted()).isTrue();
     }
 
     @Test
@@ -106,9 +104,9 @@ class AnswersTest {
         hold(5, parting(true));
         PairReport.Peer.Builder met = PairReport.Peer.newBuilder().setNode(PARTNER);
         hold(6, PairReport.newBuilder().setNode(SELF).addPeers(met.setSyncs(70)));
-        assertThat(aStoppedThirdSpeaks()).isTrue();
+        assertThat(partnerHadParted()).isTrue();
         hold(6, PairReport.newBuilder().setNode(SELF).addPeers(met.setSyncs(71)));
-        assertThat(aStoppedThirdSpeaks()).isFalse();
+        assertThat(partnerHadParted()).isFalse();
     }
 
     /** The partner's report after 70 syncs of its own. */
@@ -122,13 +120,8 @@ class AnswersTest {
                         .setSighted(sighted));
     }
 
-    private boolean aStoppedThirdSpeaks() {
-        Members ground = Members.newBuilder()
-                .addAllVoters(LongStream.of(SELF, PARTNER, 7)
-                        .mapToObj(node -> Ids.replica(node, 1))
-                        .toList())
-                .build();
-        return new Answers(SELF, testimonies).speakFor(ground, Set.of(7L), _ -> false);
+    private boolean partnerHadParted() {
+        return new Answers(SELF, testimonies).silentHadParted(Set.of(PARTNER, 7L), _ -> false);
     }
 
     /** The partner's report, which has seen 50 syncs of this server. */
@@ -160,6 +153,6 @@ class AnswersTest {
 
     private boolean includeEveryReport(long... holders) {
         ClusterQuorum quorum = new ClusterQuorum(LongStream.of(holders).boxed().collect(toMap(node -> node, _ -> "")));
-        return new Answers(SELF, testimonies).includeEveryReport(quorum, listed, _ -> true);
+        return new Answers(SELF, testimonies).includeEveryReport(quorum, listed);
     }
 }

@@ -100,11 +100,6 @@ class RollbackDetectorTest {
         }
 
         @Override
-        public boolean holdsForOwnHomes(Predicate<Members> test) {
-            return false;
-        }
-
-        @Override
         public boolean holdsForAllGround(Predicate<Members> test) {
             return false;
         }
