@@ -358,7 +358,8 @@ public final class ReadQueue {
                 reading.put(next.read(), next);
                 expireSoon();
             } else {
-                park(next, SLICE_NANOS + waitedNanos / 4);
+                // A new lease unparks it anyway. Polling for one would take the time that loading needs.
+                park(next, (isWarming(nowNanos) ? TARGET_NANOS : SLICE_NANOS) + waitedNanos / 4);
             }
         } else {
             long searched = loop.nanos();
