@@ -358,8 +358,7 @@ public final class ReadQueue {
                 reading.put(next.read(), next);
                 expireSoon();
             } else {
-                // A new lease unparks it anyway. Polling for one would take the time that loading needs.
-                park(next, (isWarming(nowNanos) ? TARGET_NANOS : SLICE_NANOS) + waitedNanos / 4);
+                park(next, SLICE_NANOS + waitedNanos / 4);
             }
         } else {
             long searched = loop.nanos();
