@@ -62,6 +62,22 @@ In the first 14 s the compilers took 8.0 s of 26, the loaders 8.9 and the loop 4
 
 A client holds 16,384 reads, which is 7 s of this load. Later ones fail at once until the ground serves.
 
+## Limits on what a loading server is sent
+
+On [24 machines of two cores](full-size-run.md#the-third-24-machines), calls still failed after 75 s, though a start without calls took 21. A loading server refuses no backlog, and the limit for each range means little to a
+server with hundreds. So its queue grew to the clients' timeout, and it spent its time on answers that came too late.
+
+The scene here is three servers with 7 million copies and **one core each**, which they take for two, at 2,850 operations a second. They are away for a second. The machine was very busy, and the variants ran in turns.
+
+| Each client thread has in flight | Failed calls | Writes in doubt | Last second with any | The slowest is ready, s |
+|---|---|---|---|---|
+| Any number | 46,000; 48,800; 53,200 | 5,200; 3,400; 1,900 | 29; 29; 26 | 23; 25; 24 |
+| **8 reads** | 28,300; 42,300; 43,400 | 2,700; 3,100; 3,400 | 21; 23; 26 | 21; 24; 24 |
+| And 4 KB of writes | 34,200; 47,600; 49,200 | 400; 800; 600 | 20; 27; 24 | 21; 26; 24 |
+
+The limit on writes turns doubts into refusals, but more calls failed with it. It would also allow only one large write a round trip, for minutes if the data is larger than memory. It was taken out.
+So was a slower polling of reads that wait for a lease, which changed nothing.
+
 ## One server restarts
 
 A restarted server got its full share of reads at its first ping, and each of them waited for a hedge. Now it gets none while it loads or catches up. For 20 s more it gets copies, whose replies are dropped,
