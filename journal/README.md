@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision or investigation: the problem, what was tried, and what failed. Figures are as each entry
-recorded them, often from single runs on a shared machine. [Performance](../docs/performance.md) has the current ones.
+recorded them, often from single runs on a shared machine. [Performance](../docs/performance.md) has the current ones, and [earlier figures](earlier-figures.md) those of older builds.
 
 [Bugs](bugs/README.md) has one entry for each bug found since 0.3.0.
 
@@ -82,6 +82,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
+| [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Fair shares among a gateway's callers were measured, and not built. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 | [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |
 | [Watches and fences](watches.md) | Events come from the history, with no table of members. |
@@ -126,6 +127,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
 | [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |
 | [Bulk inserts](bulk-inserts.md) | An import's rows stay packed through the log, and are paced by the loop's lateness. Staged runs were weighed, not built. A million a second was missed. |
+| [An import at full size](import-at-scale.md) | The layout's sample was too small, and one write in doubt unpacked all of a loader's rows. |
 
 ## Placement, surges and scale
 
@@ -144,6 +146,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A map of 37,000 ranges](large-map.md) | The map keeps counts and is shared between threads. A first query waits only for its own routes. |
 | [Costs that grew with the cluster](growth-costs.md) | Report replies replace probes, and 400 simulated servers lose a zone with no failed call. It lists what still grows. |
 | [Crowds at scale](crowds-at-scale.md) | A crowd among 400 simulated servers, and on small machines. |
+| [A crowd on two cores](crowds-on-two-cores.md) | Tiny pieces of a crowd were spread for nothing. Leaving them put takes a modelled crowd from 21 servers to 12. |
+| [Many late servers](stragglers.md) | Up to 300 of 400 servers had stepped aside at once. Now one server of a range may, and none while a quarter of its peers are late. |
 | [The brief at its full size](full-size-run.md) | 24 full machines serve through faults. 400 held 2 billion items, and did not carry the peak from a cold start. |
 
 ## Running a cluster

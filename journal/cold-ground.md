@@ -46,7 +46,7 @@ Only the first was built. The others were set aside on paper.
 
 ## Figures
 
-They are in [performance.md](../docs/performance.md#ground-larger-than-memory), from 1a4379d; the in-memory comparison is with 39a1477. A cold search costs 1.1 to 1.5 ms of
+They are in [the earlier figures](earlier-figures.md#ground-larger-than-memory), from 1a4379d; the in-memory comparison is with 39a1477. A cold search costs 1.1 to 1.5 ms of
 processor time against some 50 µs in memory. It crosses threads four times, and each of its reads sleeps once. Reading a search's spans side by side, and direct reads, are untried.
 
 ## What was kept of whole-range loading

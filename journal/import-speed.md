@@ -2,7 +2,7 @@
 
 The target is 500,000 items a second into nine servers on 32 cores. `bench/measure import` gave 247,000 at 53acccd, and 488,000 at
 13fdfbb. The second figure, and the shares in the table of changes, are from those commits' messages,
-and were not measured again for this page. [Performance](../docs/performance.md#import) has the present figure.
+and were not measured again for this page. [The earlier figures](earlier-figures.md#import) have a later run.
 
 ## The limit
 

@@ -41,7 +41,7 @@ Contiguous is better for 20 km in dense cities, because it ignores work.
 Added servers take patches from all around, which widens searches: on 1,100 servers the p99 for 20 km in 600 cities is 9 or 10.
 
 Live, on one machine, with the earlier score: 30 servers, 20 million items in 30 cities, hedges included. The same run with
-today's score is in [performance](../docs/performance.md#servers-touched-by-a-search), and reaches slightly more servers.
+today's score is in [the earlier figures](earlier-figures.md#servers-touched-by-a-search), and reaches slightly more servers.
 
 | | 1 km | 20 km | Fullest | Copied |
 |---|---|---|---|---|

@@ -73,7 +73,7 @@ The first version took rows at the pole that it should not have: the cosine ther
 ## Result
 
 Three six-core servers carry 180,000 operations a second with query p99 under 10 ms, where 0.2.0 was measured at 45,000 with 5 to 8 ms. The runs are in
-[performance](../docs/performance.md#three-servers-with-six-cores-each). 380,000 was missed: of 400,000 queries offered, 274,000 were answered. One or two cores cost 4 to 8% more.
+[the earlier figures](earlier-figures.md#three-servers-with-six-cores-each). 380,000 was missed: of 400,000 queries offered, 274,000 were answered. One or two cores cost 4 to 8% more.
 
 No sharded server was built. Its stand-in, 15 one-thread servers, cost 88 µs with p99 16 ms at 170,000, against 63 µs and 5.8 ms for three threaded ones (one run each).
 

@@ -110,7 +110,7 @@ penalty for misuse. Not built. The bench's collector pauses for 5 ms about every
 
 ## Against 0.4.0, in turns
 
-Whole builds on 32 cores, so other changes share in these figures. [Performance](../docs/performance.md#the-main-job) has the method and every run. No call failed in either table, and no answer was wrong.
+Whole builds on 32 cores, so other changes share in these figures. [The earlier figures](earlier-figures.md#the-main-job) have the method and every run. No call failed in either table, and no answer was wrong.
 
 | `thin`, three alternating runs | Query p50, ms | Query p99, ms | Server µs | Client µs |
 |---|---|---|---|---|

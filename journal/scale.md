@@ -1,7 +1,7 @@
 # On separate machines
 
 The aim was 12, 48, 400 and 1,000 servers of one core, each with 1.5 million copies and 950 operations a second. The current figures are in
-[performance](../docs/performance.md#scale); the simulated thousand is in [simulated-scale.md](simulated-scale.md). The sections up to
+[the earlier figures](earlier-figures.md#scale); the simulated thousand is in [simulated-scale.md](simulated-scale.md). The sections up to
 [400 servers](#400-servers) are about the code of f69473f and earlier, for which only 12, 46 and 154 machines could be had:
 
 | Servers | Offered a second | Failed | Query p50 / p99, ms | Write p99, ms |
@@ -146,7 +146,7 @@ So what counts is machines rather than cores, and eight cores with four servers 
 |---|---|---|
 | 12 servers, 9aa1fba | 6 of four cores, and 6 of three for the load; 1-12% stolen | At 11,400 a second, query p99 16 ms on a round trip's p99 of 11-14. No failure up to 58,900 (p99 54); from 66,000 the load lagged by seconds. |
 | 400 servers, b9bee71 | 200 and 96 | Formed in 10 s and loaded 1.4 million items a second. The machines were lost before the run, with no result. |
-| 48 servers, b6d5dde | 24 and 24; none stolen | p99 6 ms through every event. [Figures](../docs/performance.md#scale) |
+| 48 servers, b6d5dde | 24 and 24; none stolen | p99 6 ms through every event. [Figures](earlier-figures.md#scale) |
 | 400 servers, b6d5dde | 134 and 60; none stolen | Five minutes at the peak with no failure, at a p99 of 26 ms |
 
 The hosts were much quieter for the last two than for any before: an idle handshake took under 1 ms rather than 2 to 3. So the gain over the earlier runs is partly theirs, and we cannot say how much.

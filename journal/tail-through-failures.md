@@ -65,7 +65,7 @@ Other changes lie between those commits too.
 
 One shorter pair at 54,000 a second gave 4.4 against 2.0 when calm, and 28.8 against 9.5 when frozen. That machine's noise lifts the calm figure and so flatters the ratio.
 In quieter minutes, short runs of the new code at 40,000 gave 1.4 and 2.1 calm, and 5.3 and 5.6 frozen; the worst on the busy machine was 3.5 and 21.1. So **a frozen server
-still often misses the target of 3x**. [Performance](../docs/performance.md#queries-when-a-server-fails) has the current runs. The traces were not kept.
+still often misses the target of 3x**. [Performance](earlier-figures.md#queries-when-a-server-fails) has the current runs. The traces were not kept.
 
 ## Without spare processor time
 

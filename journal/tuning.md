@@ -1,6 +1,6 @@
 # Tuning under load
 
-The machine and the commands are those of [docs/performance.md](../docs/performance.md). Most rows are single runs, and the same
+The machine and the commands are those of [the earlier figures](earlier-figures.md). Most rows are single runs, and the same
 code has imported at 247,000 and 299,000 items a second, so only large differences count.
 
 ## Import: the compiler and the collector

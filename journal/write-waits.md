@@ -97,7 +97,7 @@ fewer commits ([one entry for a move](anchors.md)), or ranges that apply beside 
 
 ## Against 0.4.0, in turns
 
-Unlike the figures above, these are of whole builds in the peak mix, on 32 idle cores. [Performance](../docs/performance.md#the-main-job) has the method and every run. No call failed in either table, and no answer was wrong. Three servers:
+Unlike the figures above, these are of whole builds in the peak mix, on 32 idle cores. [The earlier figures](earlier-figures.md#the-main-job) have the method and every run. No call failed in either table, and no answer was wrong. Three servers:
 
 | One run each, at 108,000 a second | Query p50 / p99, ms | Write p50 / p99, ms | Server µs | Client µs |
 |---|---|---|---|---|

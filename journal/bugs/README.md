@@ -51,6 +51,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
+- [A recorder was an old copy too](a-recorder-was-an-old-copy-too.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)

@@ -40,7 +40,7 @@ lagging reader could name a former voter.
 ## Cost
 
 - One ping for each pass of a client's loop and group of replicas, and about 70 bytes in a reply. A query waits for the slower of two servers.
-  At the peak mix its median went from 1.5 to 1.9 ms, and server CPU from 0 to 4% over 0.3.0 to 3 to 20% ([figures](../../docs/performance.md#what-the-fixes-of-040-cost)).
+  At the peak mix its median went from 1.5 to 1.9 ms, and server CPU from 0 to 4% over 0.3.0 to 3 to 20% ([figures](../earlier-figures.md#what-the-fixes-of-040-cost)).
 - A client that reaches only one replica pays a round trip between servers for each read, and waits during an election.
 - A range that has lost its majority stops answering at once, not when its leases run out.
 - Writes that wait for a dead server's lease wait one round trip more. An export takes one more for each range.
