@@ -92,6 +92,29 @@ Lower thresholds for the optimizing compiler, and Shenandoah in place of ZGC, ea
 The median's aim is 0.5, so none was kept. If only the p99 counted, eight would be the choice. At 230,000 a second, with four query threads a server, calls failed, at 45 µs in the query threads and 38 in the client. Their sum alone
 is 30 cores at 360,000, so **that rate, and 18 µs in the client, are missed**.
 
+## Acknowledgements on sparse links
+
+A client of 400 servers uses each link a few times a second. A call then takes three packets: the request, the reply, and TCP's acknowledgement of the reply. Linux lets an acknowledgement wait 40 ms for data to ride on, but only if the link's
+*last* pause was that short too. So a link now asks for the wait itself, with `TCP_QUICKACK`, whenever it sends after a pause.
+
+The caller's packets for a call, between two plain sockets with random pauses, 20 s each:
+
+| Mean pause, ms | 5 | 20 | 50 | 200 | 500 |
+|---|---|---|---|---|---|
+| Before | 1.00 | 1.21 | 1.71 | 2.00 | 1.97 |
+| After | 1.00 | 1.11 | 1.42 | 1.74 | 1.94 |
+
+A real client, with searches thinned out over six servers to make its links as sparse. Packets both ways for a search or a ping, 10 s each:
+
+| Searches a second | 25 | 60 |
+|---|---|---|
+| Before | 3.01 | 2.75 |
+| **After** | 2.90 | 2.62 |
+| And a witness that has just been heard counts as twice as quick | 2.76 | 2.55 |
+| And a server that has just been heard counts as a quarter as dear | 2.80 | 2.50 |
+
+So it saves 4 to 5% of a sparse client's packets. Answers of 15 KB to 4 MB were no slower, with segments of 1,400 bytes or loopback's. The last two rows were not kept: they save as much again, but by choosing slower servers. The wait cannot be made longer than 40 ms.
+
 ## Against Valkey
 
 `bench peers --values --items 1000000 --duration 1 --rounds 6`, Valkey 9.1 `WITHHASH`, one run each on cores that other work shared. **All three aims are missed.** The old build did

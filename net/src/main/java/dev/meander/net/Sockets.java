@@ -32,6 +32,9 @@ final class Sockets {
     private static final int CONNECT_MILLIS = 1000;
     private static final int VANISHED_SECONDS = 30;
 
+    /** Linux takes a link for a conversation if it sends within 40 ms of receiving. This leaves time for a late read. */
+    private static final long CONVERSATION_NANOS = 20_000_000;
+
     // A server has many clients and simply stops reading a slow one. A caller has few links and refuses work when one
     // is unwritable, so it rides out longer bursts.
     private static final WriteBufferWaterMark ACCEPTED = new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -94,6 +97,16 @@ final class Sockets {
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, DIALLED);
         setOptions(bootstrap::option, REPLY_READS_PER_PASS);
         return bootstrap;
+    }
+
+    /**
+     * Before sending on a link that has received nothing for so long. After a pause, Linux would acknowledge the reply at
+     * once, in a packet of its own. This lets the acknowledgement wait for the next request. See journal/thin-load.md.
+     */
+    static void expectReply(Channel channel, long quietNanos) {
+        if (EPOLL && quietNanos > CONVERSATION_NANOS && channel.isActive()) {
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+        }
     }
 
     static void widen(Channel accepted) {
