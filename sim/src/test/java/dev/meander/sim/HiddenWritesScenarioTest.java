@@ -309,6 +309,50 @@ class HiddenWritesScenarioTest {
         assertThat(restored.host().confirmed()).isFalse();
     }
 
+    /**
+     * The third's zone has missed the server for long, and the copies know that it had parted from the partner. Either its own zone
+     * returns on those, or two zones do without any server that saw it to its end.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", Protocol.SINCE_0_5 + ", false", Protocol.SINCE_0_5 + ", true"})
+    void aPartingThatOnlyOldCopiesKnowOfConfirmsNothing(int version, boolean twoZones) {
+        this.version = version;
+        beginOnOneSetOfServers(24);
+        censor(message -> message.getControl().hasOrders());
+        Runnable heal = cutOff(zoneOf(third));
+        write(20 * SECONDS);
+        Set<Computer> peers = new HashSet<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (from == restored.computer && message.getPeer().hasParted()) {
+                peers.add(to);
+            }
+        });
+        Runnable rejoin = cutOff(zoneOf(partner));
+        world.runFor(8 * SECONDS);
+        List<Machine> both = Stream.concat(zoneOf(restored).stream(), zoneOf(partner).stream())
+                .toList();
+        Map<Machine, DiskImage> copies = Maps.toMap(
+                twoZones
+                        ? both.stream()
+                                .filter(machine -> !peers.contains(machine.computer))
+                                .toList()
+                        : zoneOf(restored),
+                machine -> machine.drive.image.copy());
+        rejoin.run();
+        saved.clear();
+        write(10 * SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        both.forEach(machine -> machine.stop(true));
+        copies.forEach(Machine::restore);
+        stage.cluster.network.resetLinks(1);
+        heal.run();
+        copies.keySet().forEach(Machine::start);
+        world.runFor(20 * SECONDS);
+
+        assertNoAnswerLacks(owed);
+    }
+
     private void assertNoAnswerLacks(List<String> owed) {
         Result search = stage.client.readNow(SEARCH);
         if (search.error() == null) {

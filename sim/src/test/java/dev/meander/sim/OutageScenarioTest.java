@@ -13,6 +13,8 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -290,6 +292,35 @@ class OutageScenarioTest {
         losePower(zone(1), gapMillis);
         losePower(zone(2), 0);
         assertOneVouchServesWithout(zone(1));
+    }
+
+    /** The moves begin at different points between two beats. */
+    @ParameterizedTest
+    @ValueSource(longs = {5000, 5300, 5600})
+    void aServerThatDiesJustAfterARangeHasMovedToItDoesNotWaitForThatRangesDeadVoter(long deadMillis) {
+        stage = new Stage(1, 12, Map.of("repair.after-ms", "600000"));
+        stage.populate(ITEMS);
+        stage.rest();
+        Key key = Stage.key(bike(0), stage.town.place());
+        List<Machine> all = stage.cluster.machines;
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.placeHomes(all.subList(6, 9));
+        stage.place(Key.CONTROL, all.subList(9, 12));
+        stage.place(key, all.subList(0, 3));
+        losePower(all.subList(0, 1), deadMillis);
+        Machine target = all.get(5);
+        stage.cluster.order(Order.newBuilder()
+                .setRange(stage.cluster.rangeOf(key).getId())
+                .setMove(Order.Move.newBuilder()
+                        .setAdd(target.host().self().getId())
+                        .setRemove(all.get(2).host().self().getId())));
+        stage.cluster.await(
+                "the move",
+                10,
+                () -> !stage.cluster.holders(stage.cluster.rangeOf(key)).contains(all.get(2)));
+        losePower(List.of(target), 0);
+        assertServesWithout(all.subList(0, 1));
     }
 
     /** The others would know no more if the two sides had gone on, and every machine but the dead had then been set back. */

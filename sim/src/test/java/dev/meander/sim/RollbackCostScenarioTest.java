@@ -9,6 +9,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.DiskProgress;
+import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,9 @@ class RollbackCostScenarioTest {
     @Test
     void aRestartChangesOnlyTheTokensOfFellowVotersAndGreetsFewOthers() {
         Stage stage = loaded(48);
+        // A move would change who the fellow voters are.
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
         Machine restarted = stage.cluster.machines.getLast();
         Set<Computer> voters = stage.cluster.ranges(Span.ALL).stream()
                 .map(stage.cluster::holders)

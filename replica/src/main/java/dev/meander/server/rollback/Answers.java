@@ -59,12 +59,23 @@ final class Answers {
     /**
      * Whether each report that has been recorded has reached a server that answers. A disk that has joined since this one
      * stopped has missed those reports, and one that has been replaced or given up may have been among their recorders.
+     *
+     * @param withOwnZone whether the answers of this server's zone count, whose disks may have been restored together
      */
-    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart) {
-        Set<Long> listed = listedAtStart.stream().map(Server::getId).collect(toSet());
+    boolean includeEveryReport(ClusterQuorum holders, List<Server> listedAtStart, boolean withOwnZone) {
+        Set<String> doubted = listedAtStart.stream()
+                .filter(server -> !withOwnZone
+                        && server.getId() == self
+                        && !server.getZone().isEmpty())
+                .map(Server::getZone)
+                .collect(toSet());
+        Set<Long> trusted = listedAtStart.stream()
+                .filter(server -> !doubted.contains(server.getZone()))
+                .map(Server::getId)
+                .collect(toSet());
         Recorders recorders = new Recorders(holders.with(
                 listedAtStart.stream().filter(Answers::hasLeft).collect(toMap(Server::getId, Server::getZone))));
-        return !recorders.areEnough(node -> !answers(node) || !listed.contains(node));
+        return !recorders.areEnough(node -> !answers(node) || !trusted.contains(node));
     }
 
     private static boolean hasLeft(Server server) {

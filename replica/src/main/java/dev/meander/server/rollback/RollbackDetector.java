@@ -311,6 +311,13 @@ public final class RollbackDetector {
         }
     }
 
+    /** A range may move here while one of its voters is dead. If this server died before it had said so, it would wait for that one. */
+    public void replicaAdded(Members group) {
+        if (confirmed() && !voters.containsAll(partedIn(group))) {
+            announceAtOnce();
+        }
+    }
+
     private void announceAtOnce() {
         announce(true);
         if (hasPairReports()) {
@@ -716,11 +723,13 @@ public final class RollbackDetector {
                 && ofPeers.stream().noneMatch(Testimony::getFirstHand);
         paired = answers.showOpenPair(lostPower);
         return hasPairReports()
+                // An older parting says nothing of how this disk ended.
+                && !current.isEmpty()
                 // Recorders may have been set back too, so the lack of a report proves nothing by itself.
                 && (siteStopped || answers.silentHadParted(voters, node -> hadPartedFrom(List.of(node))))
                 // After a loss of power there may be no map yet to count the holders by.
                 && (lostPower ? history.getPairReports() : history.getRecorders() == ownRecorders())
-                && answers.includeEveryReport(owner.holders(), owner.listedAtStart())
+                && answers.includeEveryReport(owner.holders(), owner.listedAtStart(), siteStopped)
                 && !paired
                 && (lostPower || owner.holdsForAllGround(answers::speakFor));
     }

@@ -52,8 +52,9 @@
  *       each beat while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its
  *       partings.
  *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
- *       confirmed if the silent voters had parted from it, by the word of a peer or the last report of either, or if most peers
- *       that answer stopped with it and none outlived it; and if (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
+ *       confirmed only in two cases. Either some sighting is current, and the silent voters had parted from it, by the word of a peer
+ *       or the last report of either. Or most peers that answer stopped with it, and none outlived it. It must also hold that
+ *       (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
  *       most one that is silent, and (c) no report still pairs it with a silent server. A quorum means nothing
  *       among other servers, so (d) the recorders must be those of its last beat, and the voters that were in touch with
  *       it then must have had the same.
@@ -68,7 +69,8 @@
  *
  * <p>That takes each server that answers at its word. But it may have been set back too, with its memory, or have stopped before it
  * synced what it had received, and nothing shows that. So (a) to (d) confirm no disk by themselves, and one of two servers that die
- * together waits. They only narrow the cases of the limit below, which the first two conditions are.
+ * together waits. They only narrow the cases of the limit below, which those two are. The disks of a zone may be restored together, so in
+ * the first the server's own zone counts as silent for (a).
  *
  * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports end no pair with
  * that voter: recorders keep what it had said before, and that stands. The count that it had saved is still proof.
@@ -100,7 +102,7 @@
  *
  * A copy that lacks committed writes is confirmed if (1) the servers that answer lost touch with the server within a
  * few beats of the copy's making, (2) the server went on and was then set back to that copy, (3) every server that saw it
- * go on is away, and (4) those had parted from it and came back unseen, or the servers that answer lost power at that
+ * go on is away or was set back too, and (4) those had parted from it and came back unseen, or the servers that answer lost power at that
  * moment, or the operator is mistaken. So the server remembers whom it went on without ({@code AbsentVoters}). If one of them
  * returns with proof after the server has voted, the ranges may have <em>forked</em>: each side holds entries that the
  * other lacks. The one that returns is told so and refuses to run, so that Raft does not overwrite its copy. In case it

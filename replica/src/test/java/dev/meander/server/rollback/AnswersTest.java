@@ -153,6 +153,6 @@ class AnswersTest {
 
     private boolean includeEveryReport(long... holders) {
         ClusterQuorum quorum = new ClusterQuorum(LongStream.of(holders).boxed().collect(toMap(node -> node, _ -> "")));
-        return new Answers(SELF, testimonies).includeEveryReport(quorum, listed);
+        return new Answers(SELF, testimonies).includeEveryReport(quorum, listed, false);
     }
 }

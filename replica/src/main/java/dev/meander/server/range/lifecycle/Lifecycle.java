@@ -67,6 +67,7 @@ public final class Lifecycle {
                 && table.wasRemoved(record.getRange().getId(), record.getReplica());
         Replica replica = new Replica(parts, record, state, sealed ? Status.SEALED : status);
         table.add(replica);
+        rollback.replicaAdded(replica.descriptor().getMembers());
         parts.host().stir(replica);
         services.map().learn(replica.hint());
         return replica;
