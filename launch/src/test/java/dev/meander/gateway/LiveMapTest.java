@@ -104,10 +104,48 @@ class LiveMapTest {
             Rig.await("the outage is shown", () -> text("#health").equals("control range down"));
             assertThat(browser.findElements(By.cssSelector("body.stale #health.bad")))
                     .isNotEmpty();
+
+            browser.navigate().refresh();
+            Rig.await("a new page shows the outage", () -> text("#health").equals("control range down"));
+            Rig.await("it draws the ranges", () -> paintedTiles() > 0);
+            assertThat(text("#totals")).as("figures that nobody knows").isEmpty();
         } finally {
             browser.get("about:blank");
             browser.manage().logs().get("browser");
         }
+    }
+
+    @Test
+    void theRangesCardFollowsTheStatusAndLeavesWithThePointer() throws IOException {
+        try (Rig own = new Rig(1, Map.of())) {
+            browser.get(own.http.base());
+            Rig.await("the status is shown", () -> text("#health").equals("1 of 1 server up"));
+            new Actions(browser)
+                    .moveToElement(browser.findElement(By.id("map")))
+                    .perform();
+            Rig.await("the card is shown", () -> text("#pointed").contains(" 0 items"));
+            Rig.fill(own.client, "card", 7, 1, 2, "");
+            Rig.await("it has the new items", () -> text("#pointed").contains(" 7 items"));
+            new Actions(browser)
+                    .moveToElement(browser.findElement(By.id("health")))
+                    .perform();
+            Rig.await("it has gone", () -> text("#pointed").isEmpty());
+        } finally {
+            browser.get("about:blank");
+            browser.manage().logs().get("browser");
+        }
+    }
+
+    @Test
+    void aValueThatCannotBeReadIsNotShownAsEmpty(Rig rig) {
+        rig.client.put("unread", "a", 25, 25, "there".getBytes(UTF_8));
+        browser.get(rig.http.base() + "/map#25,25,12");
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = (path, options) => path.includes('/items/') ? Promise.reject(new Error('no majority')) : real(path, options);""");
+        browser.findElement(By.id("place")).sendKeys("25, 25\n");
+        Rig.await("the failure is shown", () -> text("#results .value .bad").equals("not read: no majority"));
+        browser.get("about:blank");
     }
 
     @Test

@@ -23,7 +23,10 @@ const map = L.map('map', {minZoom: 2, maxZoom: 20, worldCopyJump: true, fadeAnim
 const ground = new CurveLayer({attribution: 'Land: Natural Earth'});
 const pin = L.circleMarker([0, 0], {radius: 9, color: '#fff', fill: false, interactive: false});
 // As the control range last reported them. `outage` says why there is no newer report, if there is none.
-let nodes = [], ranges = [], outage = null;
+// Until its first report, they are what some server has heard, which has no figures.
+let nodes = [], ranges = [], outage = null, reported = false;
+// Where the pointer is in the map's frame, or null.
+let pointer = null;
 
 followAddress();
 ground.addTo(map);
@@ -35,7 +38,10 @@ poll();
 addEventListener('hashchange', followAddress);
 $('colour').addEventListener('change', paintRanges);
 $('login').addEventListener('submit', event => event.preventDefault());
-map.on('mousemove', ({latlng}) => describe(ranges[indexOf(ranges, positionOf(latlng))]));
+map.on('mousemove mouseout', ({type, containerPoint}) => {
+  pointer = type === 'mousemove' ? containerPoint : null;
+  describePointed();
+});
 map.on('moveend', () => {
   const {lat, lng} = map.getCenter();
   pin.setLatLng([pin.getLatLng().lat, nearestCopy(pin.getLatLng().lng, lng)]);
@@ -76,6 +82,7 @@ async function poll() {
     showProblems([error.name === 'TimeoutError' ? 'The gateway does not answer.' : error.message], [], goTo);
   }
   clearTimeout(late);
+  describePointed();
   setTimeout(poll, POLL_MS);
 }
 
@@ -91,18 +98,20 @@ function update(status) {
   showProblems(status.problems.map(sentences), all, goTo);
   showNotices(status.notices.map(sentences));
   setOutage(status.current ? null : 'control range down');
-  if (outage) return;
-  const before = {nodes, ranges};
+  if (outage && reported) return;
+  const before = reported && {nodes, ranges};
+  reported = !outage;
   nodes = status.nodes;
   ranges = all.filter(range => range.kind === 'ground').sort((a, b) => a.from - b.from || a.to - b.to);
+  showColourChoices();
+  paintRanges();
+  if (!reported) return;
   showBadge(`${nodes.filter(node => node.state === 'up').length} of ${plural(nodes.length, 'server')} up`,
     {bad: status.problems.length > 0, stale: false});
   showTotals(status.totals);
   showNodes();
-  showColourChoices();
-  paintRanges();
   showBusiest();
-  if (!before.nodes.length) return;
+  if (!before) return;
   changesBetween(before.ranges, ranges).slice(-EVENTS_SHOWN).forEach(announce);
   for (const {state, text} of serverChanges(before.nodes, nodes)) logEvent('server', state === 'up' ? '' : 'bad', state, text);
 }
@@ -195,9 +204,10 @@ function goTo(range) {
   map.fitBounds(L.latLng(range.lat, range.lon).toBounds(4 * widthOf(range)));
 }
 
-function describe(range) {
-  $('pointed').textContent = range
-    ? `Range ${range.id} on ${range.replicas.join(', ')} · ${compact(range.items)} items · ${loadOf(range)}` : '';
+function describePointed() {
+  const range = pointer && ranges[indexOf(ranges, positionOf(map.containerPointToLatLng(pointer)))];
+  const figures = () => outage ?? `${compact(range.items)} items · ${loadOf(range)}`;
+  $('pointed').textContent = range ? `Range ${range.id} on ${range.replicas.join(', ')} · ${figures()}` : '';
 }
 
 function loadOf(range) {

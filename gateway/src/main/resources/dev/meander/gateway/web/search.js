@@ -57,7 +57,7 @@ export function enableSearch(map) {
       const value = element('span', 'value dim');
       const row = element('li', '',
         element('span', 'dim', metres(item.distance_m)), element('span', 'name', `${item.layer}/${item.id}`), value);
-      const fill = async () => value.textContent = await valueOf(item);
+      const fill = async () => value.replaceChildren(await valueOf(item));
       if (at < VALUES_SHOWN) fill();
       else row.addEventListener('pointerenter', fill, {once: true});
       return row;
@@ -106,8 +106,10 @@ function autoRadius(map, centre) {
   return Number(centre.distanceTo(rim).toPrecision(2));
 }
 
+/** The start of its value as a text, or an element that says why there is none. */
 async function valueOf({layer, id}) {
   const path = `v1/layers/${encodeURIComponent(layer)}/items/${encodeURIComponent(id)}?preview=true`;
-  const item = await api(path).catch(() => ({}));
+  const item = await api(path).catch(error => ({error}));
+  if (item.error) return element('span', 'bad', `not read: ${item.error.message}`);
   return item.value_base64 ? '(binary)' : [...item.value ?? ''].slice(0, 60).join('');
 }
