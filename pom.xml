@@ -217,6 +217,7 @@
             <version>3.11.2</version>
             <configuration>
               <doclint>none</doclint>
+              <excludePackageNames>dev.meander.client.internal:dev.meander.client.internal.*</excludePackageNames>
               <quiet>true</quiet>
             </configuration>
             <executions>
