@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.Answer;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Search;
+import dev.meander.gateway.json.GeoJson;
 import dev.meander.geo.Position;
 import dev.meander.net.Security;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -75,21 +77,33 @@ class LargePolygonsTest {
             for (int i = 0; i < BURST; i++) {
                 callers.add(Http.open(gateway.httpAddress().getPort(), request));
             }
-            Rig.await("the first answer", () -> callers.stream().anyMatch(LargePolygonsTest::isAnswered));
-            Socket first = callers.stream()
-                    .filter(LargePolygonsTest::isAnswered)
-                    .findFirst()
-                    .orElseThrow();
+            // The first answer would come too late on a slow machine, where all that waited for it are refused at once.
+            List<String> check = new ArrayList<>();
+            Rig.await("a check has begun", () -> check.addAll(classesOnTheStackOfACheck()));
 
             other.get("/v1/near?lat=0&lon=0&radius_m=1").ok();
 
             assertThat(callers).anyMatch(caller -> !isAnswered(caller));
-            assertThat(new String(first.getInputStream().readAllBytes(), UTF_8)).contains("is inside another");
+            assertThat(check).noneMatch(name -> name.contains("EventExecutor"));
+            assertThat(callers)
+                    .anySatisfy(caller -> assertThat(
+                                    new String(caller.getInputStream().readAllBytes(), UTF_8))
+                            .contains("is inside another"));
         } finally {
             for (Socket caller : callers) {
                 caller.close();
             }
         }
+    }
+
+    private static List<String> classesOnTheStackOfACheck() {
+        return Thread.getAllStackTraces().values().stream()
+                .map(stack -> Arrays.stream(stack)
+                        .map(StackTraceElement::getClassName)
+                        .toList())
+                .filter(classes -> classes.contains(GeoJson.class.getName()))
+                .findAny()
+                .orElse(List.of());
     }
 
     private static boolean isAnswered(Socket caller) {
