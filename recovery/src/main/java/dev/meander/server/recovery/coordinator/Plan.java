@@ -3,7 +3,6 @@ package dev.meander.server.recovery.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -22,8 +21,11 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.Server;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,7 +70,7 @@ record Plan(
      * One new range.
      *
      * @param former the newest descriptor that anybody remembers for its first key
-     * @param copies best first; none if it starts empty
+     * @param copies of any of its keys, the best first; none if it starts empty
      */
     record Revival(Span span, @Nullable RangeDescriptor former, List<Copy> copies) {}
 
@@ -174,7 +176,11 @@ record Plan(
             Part best = ranked.isEmpty() ? null : ranked.getFirst();
             if (best != null && best.equals(previous)) {
                 Revival last = revivals.removeLast();
-                revivals.add(new Revival(new Span(last.span.start(), end), last.former, last.copies));
+                List<Copy> copies = Stream.concat(
+                                last.copies.stream(), ranked.stream().map(Part::copy))
+                        .distinct()
+                        .toList();
+                revivals.add(new Revival(new Span(last.span.start(), end), last.former, copies));
             } else {
                 ClusterMap.Route route = newest.route(start);
                 revivals.add(new Revival(
@@ -206,22 +212,26 @@ record Plan(
 
     /** The parts that have the key, best first. A bad block counts only between equal logs, since it may span many sound rows. */
     private static List<Part> rank(List<Part> parts, Key key) {
-        Map<Long, List<Part>> byRange = parts.stream()
+        Map<Long, Deque<Part>> byRange = parts.stream()
                 .filter(part -> part.span.contains(key))
                 .sorted(BY_LOG.thenComparing(part -> !part.damaged.contains(key))
                         .thenComparing(part -> part.damaged.isEmpty())
                         .thenComparing(part -> part.copy.getFolder().isEmpty())
                         .reversed())
-                .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toList()));
-        return byRange.values().stream()
-                .sorted(Comparator.comparing((List<Part> group) -> group.getFirst(), BY_DESCENT.reversed()))
-                .flatMap(List::stream)
-                .toList();
+                .collect(groupingBy(part -> part.copy.getRange().getId(), TreeMap::new, toCollection(ArrayDeque::new)));
+        // A range may lose the key in a split and get it back in a merge, so its copies need not be next to each other.
+        List<Part> ranked = new ArrayList<>();
+        while (!byRange.isEmpty()) {
+            ranked.add(Collections.max(byRange.values(), Comparator.comparing(Deque::getFirst, BY_DESCENT))
+                    .removeFirst());
+            byRange.values().removeIf(Deque::isEmpty);
+        }
+        return ranked;
     }
 
     private static Stream<Part> ofBestRange(List<Part> ranked) {
         return ranked.stream()
-                .takeWhile(part -> part.copy.getRange().getId()
+                .filter(part -> part.copy.getRange().getId()
                         == ranked.getFirst().copy.getRange().getId());
     }
 

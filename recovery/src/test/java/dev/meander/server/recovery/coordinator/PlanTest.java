@@ -49,6 +49,33 @@ class PlanTest {
     }
 
     @Test
+    void aChildThatWasMergedBackLendsBeforeItsParentsCopyFromBeforeTheSplit() {
+        RangeDescriptor before = range(1, Span.GROUND, 5);
+        RangeDescriptor right = range(2, RIGHT, 6);
+        RangeDescriptor after = range(1, Span.GROUND, 8);
+        Copy best = copy(1, after, 2, 90, after).toBuilder()
+                .addDamaged(Wire.of(RIGHT))
+                .build();
+        Copy child = copy(2, right, 2, 3, right);
+        assertThat(plan(Span.GROUND, best, child, copy(3, before, 2, 50, before))
+                        .loans())
+                .singleElement()
+                .extracting(Plan.Loan::lenders)
+                .isEqualTo(List.of(child));
+    }
+
+    /** Founding replaces it, so its spare rows must be looked at first. */
+    @Test
+    void aCopyOfOnlyTheLaterKeysIsAmongTheCopies() {
+        RangeDescriptor right = range(2, RIGHT, 6);
+        RangeDescriptor merged = range(1, Span.GROUND, 8);
+        Copy best = copy(1, merged, 2, 90, merged);
+        Copy child = copy(2, right, 2, 3, right);
+        assertThat(plan(Span.GROUND, best, child).revivals())
+                .containsExactly(new Plan.Revival(Span.GROUND, merged, List.of(best, child)));
+    }
+
+    @Test
     void noPartOfADamagedHomeIsUsed() {
         Key middle = new Key(Key.FIRST_HOME.cell() + 1000, 0);
         Span upper = new Span(middle, Key.CONTROL);
