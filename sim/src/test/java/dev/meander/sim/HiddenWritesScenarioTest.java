@@ -130,7 +130,7 @@ class HiddenWritesScenarioTest {
         world.runFor(5 * SECONDS);
         hide(List.of(partner), false, 300 * MILLIS);
         assertThat(saved).isNotEmpty();
-        assertThat(restored.host().confirmed()).isFalse();
+        assertThat(restored.host().diskState().getVerdict()).isEqualTo(DiskState.Verdict.OUTDATED);
     }
 
     @Test
@@ -530,6 +530,9 @@ class HiddenWritesScenarioTest {
         setBack(copy, heal);
         world.runFor(10 * SECONDS);
         Stream.of(restored, third).filter(machine -> !machine.up()).forEach(Machine::start);
+        if (!withThird) {
+            Vouches.giveIfAsked(stage.cluster, restored);
+        }
         world.runFor(20 * SECONDS);
         Result after = stage.client.readNow(Question.get(bike(0)));
         assertThat(before.error() == null

@@ -3,6 +3,7 @@ package dev.meander.server.rollback;
 import static dev.meander.wire.DiskState.Verdict.CONFIRMED;
 import static dev.meander.wire.DiskState.Verdict.OUTDATED;
 import static dev.meander.wire.DiskState.Verdict.WAITING;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Ids;
@@ -27,6 +28,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detectors that are wired straight to each other, each a peer of all the rest. */
@@ -54,6 +56,11 @@ class RollbackDetectorTest {
         boolean full;
         /** It shares no range with the others. */
         boolean stranger;
+
+        /** With none, only what peers can tell counts. */
+        ClusterQuorum holders = NO_HOLDERS;
+
+        boolean groundIsSpokenFor = true;
 
         Image copy() {
             NodeRecord.Builder record = NodeRecord.newBuilder().setCluster(1).setNode(id);
@@ -88,20 +95,22 @@ class RollbackDetectorTest {
             return Protocol.SINCE_0_5;
         }
 
-        /** These tests are of what peers alone can tell. */
         @Override
         public ClusterQuorum holders() {
-            return NO_HOLDERS;
+            return holders;
         }
 
         @Override
         public List<dev.meander.wire.Server> listedAtStart() {
-            return List.of();
+            return holders.members().stream()
+                    .map(node ->
+                            dev.meander.wire.Server.newBuilder().setId(node).build())
+                    .toList();
         }
 
         @Override
         public boolean holdsForAllGround(Predicate<Members> test) {
-            return false;
+            return groundIsSpokenFor;
         }
 
         @Override
@@ -159,7 +168,8 @@ class RollbackDetectorTest {
         for (int i = 0; i < size; i++) {
             servers.add(new Server());
         }
-        servers.forEach(server -> server.start(new Image(NodeRecord.getDefaultInstance(), 0)));
+        servers.forEach(server -> server.start(
+                new Image(NodeRecord.newBuilder().setNode(server.id).build(), 0)));
         run(10);
         return servers.getFirst();
     }
@@ -181,6 +191,41 @@ class RollbackDetectorTest {
         if (to.running && !to.cutOff && !from.cutOff && !broken.contains(Set.of(from.id, to.id))) {
             var _ = to.detector.admit(batch, now);
         }
+    }
+
+    private enum Gap {
+        NONE,
+        SILENT_QUORUM,
+        SILENT_GROUND,
+        NO_REPORTS_THEN,
+        OTHER_HOLDERS_THEN,
+        OTHER_HOLDERS_AT_THE_SILENT_VOTER
+    }
+
+    /** Three of seven lose power first, and three last, so too few peers saw the server to its end. One of the last stays dead. */
+    @ParameterizedTest
+    @EnumSource(Gap.class)
+    void theClusterMakesUpForPeersOnlyIfItWouldKnowOfAnyPair(Gap gap) {
+        Server server = cluster(7);
+        Server dead = servers.get(1);
+        int then = gap == Gap.NO_REPORTS_THEN ? 4 : gap == Gap.OTHER_HOLDERS_THEN ? 6 : 7;
+        servers.forEach(each -> each.holders = holders(then));
+        dead.holders = holders(gap == Gap.OTHER_HOLDERS_AT_THE_SILENT_VOTER ? 6 : then);
+        run(5);
+        for (List<Server> some : List.of(servers.subList(4, 7), List.of(server), servers.subList(1, 4))) {
+            some.forEach(each -> each.running = false);
+            run(10);
+        }
+        servers.forEach(each -> each.holders = holders(7));
+        server.groundIsSpokenFor = gap != Gap.SILENT_GROUND;
+        servers.subList(2, gap == Gap.SILENT_QUORUM ? 5 : 7).forEach(Server::restart);
+        server.restart();
+        run(10);
+        assertThat(server.verdict()).isEqualTo(gap == Gap.NONE ? CONFIRMED : WAITING);
+    }
+
+    private ClusterQuorum holders(int count) {
+        return new ClusterQuorum(servers.stream().limit(count).collect(toMap(server -> server.id, _ -> "")));
     }
 
     @Test
