@@ -1,9 +1,5 @@
 package dev.meander.server.home.write;
 
-import static dev.meander.server.base.Counters.Event.FETCHES;
-import static dev.meander.server.base.Counters.Event.ITEMS_INSERTED_IN_BULK;
-import static dev.meander.server.base.Counters.Event.QUERIES;
-import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 
 import dev.meander.geo.Key;
@@ -11,10 +7,10 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
-import dev.meander.server.base.Counters;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.admission.ImportPace;
+import dev.meander.server.home.admission.OtherCallers;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
@@ -38,33 +34,25 @@ public final class InsertService {
 
     private static final int SERVERS_PER_TICK = 32;
 
-    /** The pace is watched for so long after an insert, and other callers are counted over periods of this length. */
+    /** The pace is watched for so long after an insert. */
     private static final long WATCH_NANOS = 1_000_000_000L;
-
-    /** Fewer calls in such a period are those of monitoring, or of the importer itself. */
-    private static final int FEW_CALLS = 20;
 
     private final Services services;
     private final Replicas replicas;
     private final WriteService writes;
     private final WriteBudget room;
     private final ImportPace pace = new ImportPace();
+    private final OtherCallers callers;
     private boolean ticking;
     private long addedNanos;
     private long releasedPeriod;
-    private long countedNanos;
-    private long countedCalls;
-    private boolean hasCallers;
-
-    /** Items that inserts have skipped, and that their importers then write one by one. */
-    private long skipped;
 
     public InsertService(Services services, Replicas replicas, WriteService writes) {
         this.services = services;
         this.replicas = replicas;
         this.writes = writes;
         this.room = writes.ground.room;
-        this.countedNanos = services.loop().nanos();
+        this.callers = new OtherCallers(services.counters(), services.loop().nanos());
     }
 
     public void handle(InsertRequest request, Consumer<Message.Builder> caller) {
@@ -77,9 +65,9 @@ public final class InsertService {
         room.enter(bytes);
         Consumer<Message.Builder> reply = answer -> {
             room.leave(bytes);
-            skipped += BitSet.valueOf(
+            callers.expectWrites(BitSet.valueOf(
                             answer.getInsertReply().getReceipt().getSkipped().toByteArray())
-                    .cardinality();
+                    .cardinality());
             caller.accept(answer);
         };
         addedNanos = services.loop().nanos();
@@ -96,7 +84,8 @@ public final class InsertService {
 
     /** Loading takes a whole processor for each range, so beside other callers it goes one range at a time. */
     public Message.Builder endImport() {
-        int left = replicas.endImport(hasCallers() ? 1 : services.loop().processors());
+        int left = replicas.endImport(
+                callers.exist(services.loop().nanos()) ? 1 : services.loop().processors());
         return Message.newBuilder().setEndImport(EndImport.newBuilder().setReplicasLeft(left));
     }
 
@@ -109,7 +98,7 @@ public final class InsertService {
 
     private void tick(long dueNanos) {
         long now = services.loop().nanos();
-        pace.tick(replicas.isNearlyStarved() ? Long.MAX_VALUE : now - dueNanos, hasCallers());
+        pace.tick(replicas.isNearlyStarved() ? Long.MAX_VALUE : now - dueNanos, callers.exist(now));
         long period = services.clock().now()
                 / (ImportPace.TICK_NANOS / 1000 * (1 + services.map().serverCount() / SERVERS_PER_TICK));
         if (period != releasedPeriod) {
@@ -120,22 +109,6 @@ public final class InsertService {
         if (ticking) {
             tickSoon();
         }
-    }
-
-    private boolean hasCallers() {
-        long now = services.loop().nanos();
-        if (now - countedNanos >= WATCH_NANOS) {
-            Counters counters = services.counters();
-            long calls = counters.get(QUERIES)
-                    + counters.get(FETCHES)
-                    + counters.get(WRITES)
-                    - counters.get(ITEMS_INSERTED_IN_BULK)
-                    - skipped;
-            hasCallers = (double) (calls - countedCalls) * WATCH_NANOS > FEW_CALLS * (double) (now - countedNanos);
-            countedCalls = calls;
-            countedNanos = now;
-        }
-        return hasCallers;
     }
 
     private Failure overloaded() {
@@ -192,7 +165,7 @@ public final class InsertService {
         } else if (mayBeUndone(items.request, leader)
                 || leader.state().wouldSkip(items.request.getId(), items.sample())) {
             // It is not logged. It has waited for its turn, which paces the single writes that follow.
-            skipped += items.size();
+            callers.expectWrites(items.size());
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));
         } else {
             new BulkInsert(leader, items, reply).begin();
