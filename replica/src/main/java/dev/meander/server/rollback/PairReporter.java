@@ -23,6 +23,9 @@ final class PairReporter {
 
     private static final int RESEND_TICKS = 3;
 
+    /** A recorder that has acknowledged nothing new for so long is taken to be away, and not just late. */
+    private static final int SILENT_TICKS = 2 * BEAT_TICKS;
+
     /** The server around the reporter. */
     interface Owner {
         Recorders recorders();
@@ -54,6 +57,8 @@ final class PairReporter {
     private final Map<Long, Partner> partners = new TreeMap<>();
     /** By recorder, the serial of the last report that it has acknowledged. */
     private final Map<Long, Long> acknowledged = new HashMap<>();
+    /** By recorder, when it last acknowledged a newer report. */
+    private final Map<Long, Long> answeredTicks = new HashMap<>();
 
     private PairReport report = PairReport.getDefaultInstance();
     private List<Long> reportedParted = List.of();
@@ -83,7 +88,14 @@ final class PairReporter {
         if (serial <= 0 || serial > report.getSerial()) {
             return;
         }
-        acknowledged.merge(recorder, serial, Math::max);
+        if (!has(recorder, serial)) {
+            acknowledged.put(recorder, serial);
+            answeredTicks.put(recorder, ticks);
+        }
+        if (partners.isEmpty() && serial == report.getSerial() && isOutsideSample(recorder)) {
+            // It knows of no pair now, and so needs no later report.
+            acknowledged.remove(recorder);
+        }
         if (serial > recordedSerial && owner.recorders().areEnough(node -> has(node, serial))) {
             boolean awaited = partners.values().stream().anyMatch(partner -> partner.serial > recordedSerial);
             recordedSerial = serial;
@@ -98,10 +110,8 @@ final class PairReporter {
         ticks++;
         boolean changed = partners.values().removeIf(partner -> ticks - partner.neededTick > KEEP_TICKS);
         changed |= takeParted(parted);
-        if (changed || report.getSerial() == 0) {
+        if (changed || report.getSerial() == 0 || (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS)) {
             report();
-        } else if (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS) {
-            renew();
         } else if (recordedSerial < report.getSerial() && (ticks - reportedTick) % RESEND_TICKS == 0) {
             send(owner.recorders().sample().members());
         }
@@ -122,18 +132,26 @@ final class PairReporter {
         return !parted.equals(before);
     }
 
-    /** Only to the sample while that is enough, or one late second would leave all servers calling all others. */
-    private void renew() {
+    /** Only to the sample while that answers, however late. In an overload all servers would otherwise call all others. */
+    private void report() {
         ClusterQuorum sample = owner.recorders().sample();
-        if (sample.isMetBy(node -> has(node, report.getSerial()))) {
+        if (!partners.isEmpty() && sample.isMetBy(this::answers)) {
             // The others will outlive their copies, which must then not pass for recent.
-            boolean leavesSome = Sets.difference(acknowledged.keySet(), sample.members()).stream()
-                    .anyMatch(node -> has(node, report.getSerial()));
+            boolean leavesSome = acknowledged.keySet().stream()
+                    .anyMatch(node -> isOutsideSample(node) && has(node, report.getSerial()));
             describe(leavesSome ? Answers.RECENT_REPORTS : 0);
             send(sample.members());
         } else {
-            report();
+            reportWidely();
         }
+    }
+
+    private boolean answers(long recorder) {
+        return recorder == self || ticks - answeredTicks.getOrDefault(recorder, Long.MIN_VALUE / 2) <= SILENT_TICKS;
+    }
+
+    private boolean isOutsideSample(long node) {
+        return !owner.recorders().sample().members().contains(node);
     }
 
     private void describe(int skippedSerials) {
@@ -143,7 +161,7 @@ final class PairReporter {
         reportedTick = ticks;
     }
 
-    private void report() {
+    private void reportWidely() {
         describe(0);
         Recorders recorders = owner.recorders();
         boolean overdue = partners.values().stream()
@@ -153,6 +171,7 @@ final class PairReporter {
         send(overdue ? recorders.all().members() : Sets.union(recorders.sample().members(), told));
         if (partners.isEmpty()) {
             acknowledged.keySet().retainAll(recorders.sample().members());
+            answeredTicks.keySet().retainAll(recorders.sample().members());
         }
     }
 

@@ -29,13 +29,50 @@ class PairReporterTest implements PairReporter.Owner {
         assertThat(sent).hasSize(399);
     }
 
+    @Test
+    void thoseThatHaveHeardOfTheEndAreLeftOutOfTheNextPair() {
+        beat();
+        reporter.setParted(List.of(2L));
+        sent.forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
+        tick(List.of(2L), 3 * RollbackDetector.BEAT_TICKS);
+
+        sent.clear();
+        var _ = reporter.isRecorded(3);
+        assertThat(sent.size()).isBetween(14, 15);
+    }
+
+    @Test
+    void aSampleThatIsLateIsGivenUpOnlyWhenSilent() {
+        beat();
+        Map<Long, PairReport> late = Map.of();
+        for (long partner = 3; partner < 9; partner++) {
+            sent.clear();
+            var _ = reporter.isRecorded(partner);
+            Map<Long, PairReport> first = Map.copyOf(sent);
+            tick(List.of(), RollbackDetector.BEAT_TICKS - 1);
+            assertThat(sent.size()).isBetween(14, 15);
+            late.forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
+            late = first;
+        }
+
+        for (int i = 0; i < 3; i++) {
+            var _ = reporter.isRecorded(8);
+            tick(List.of(), RollbackDetector.BEAT_TICKS);
+        }
+        assertThat(sent).hasSize(399);
+    }
+
+    private void tick(List<Long> parted, int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            reporter.tick(parted);
+        }
+    }
+
     /** How many servers are sent a report. They answer at the end. */
     private int beat() {
         sent.clear();
         var _ = reporter.isRecorded(2);
-        for (int i = 0; i < RollbackDetector.BEAT_TICKS; i++) {
-            reporter.tick(List.of());
-        }
+        tick(List.of(), RollbackDetector.BEAT_TICKS);
         sent.forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
         return sent.size();
     }
