@@ -379,6 +379,27 @@ class WriteTest {
         assertThat(held).allMatch(write -> cluster.loop.await(write).saved());
     }
 
+    @Test
+    void aWriteTakenBackFromABusyLeaderIsRefusedOnceThatHasRefusedIt() {
+        assertThat(codeWithALateRefusal()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void butNotIfAnotherAttemptIsInDoubt() {
+        cluster.server(2).refuse(WRITE, Code.IN_DOUBT, 1);
+        assertThat(codeWithALateRefusal()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    private ErrorCode codeWithALateRefusal() {
+        save(put("warm", "up"));
+        leader.refuse(WRITE, Code.OVERLOADED, 1000);
+        leader.replyDelayNanos = 1200 * MS;
+        cluster.loop.schedule(1100 * MS, () -> leader.replyDelayNanos = 0);
+        ErrorCode code = code(put("x", "1"));
+        assertThat(cluster.server(2).received(WRITE)).isNotEmpty();
+        return code;
+    }
+
     private static Write put(String id, String value) {
         return Write.put("a", id, 1, 2, value.getBytes(UTF_8));
     }

@@ -119,7 +119,7 @@ public final class Writer implements Lanes.Owner {
         delayed.clear();
         long now = cluster.loop.nanos();
         for (PendingWrite pending : sender.late(now)) {
-            pending.inDoubt = true;
+            pending.doubt();
             order.fail(
                     pending,
                     ErrorCode.OUTCOME_UNKNOWN,
@@ -367,7 +367,7 @@ public final class Writer implements Lanes.Owner {
                 order.fail(pending, Errors.of(failure).code(), failure.getMessage());
             default -> {
                 failure.getHintsList().forEach(cluster.map::learn);
-                pending.inDoubt = true;
+                pending.doubt();
                 pending.tour = null;
                 delayed.add(pending);
             }
