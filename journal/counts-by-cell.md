@@ -47,3 +47,11 @@ overlap could share their rounds, as watches do, and a home could say what is do
 - A home logs "done" with its next write, or after a quiet second. So a count just after a lone write would wait that second. `log_done` asks for the entry at once.
 - A sum cannot be cut as a page of rows can. A page therefore finds its last key over all layers before it counts, and the client discards a sum that overlaps one that it has.
 - The projection can round a latitude across a tile's edge, and server and client must agree where a record is undone. So the edges decide, computed with `StrictMath`.
+
+## On real processes
+
+A second model tried to make it miscount, on four servers with `range.max-items=4000`. 60,000 items moved about 900 times a second: in a city, across the antimeridian, around each pole, and between all four.
+Nine grids, each with a known total, were asked in turn for four minutes. Meanwhile two servers were killed, and servers were paused fifteen times, for 0.6 to 7 s, and ranges split and merged.
+
+All 3,936 grids were right, and none failed. 3,926 came from sums, with 53,970 records undone and 20,969 second rows left out, so the corrections were needed and used.
+At rest, 269 grids and tiles at the poles and the antimeridian agreed with the items binned by another program.
