@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,25 +101,6 @@ class GoodputScenarioTest {
         offer(capacity / 2, 2);
         assertThat(errors).isEmpty();
         assertThat(hasItsLeases(victim)).as("keeps its leases").isTrue();
-        end();
-    }
-
-    @Test
-    void aSlowedServerTakesItsLeasesBackWhenOneOfTheOtherTwoDies() {
-        begin(1, 3);
-        Machine slowed = stage.cluster.machines.getLast();
-        int capacity = capacity();
-        Runnable mend = slowed.computer.processor.starve(4);
-        offer(capacity / 2, 3);
-        assertThat(hasItsLeases(slowed)).isFalse();
-
-        mend.run();
-        setPrices(0, 0, 0);
-        Machine dead = stage.cluster.machines.getFirst();
-        dead.stop(true);
-        offer(100, 4);
-        assertThat(hasItsLeases(slowed)).isTrue();
-        dead.start();
         end();
     }
 

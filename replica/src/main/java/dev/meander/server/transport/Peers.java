@@ -280,7 +280,7 @@ public final class Peers {
         starvation.tick(
                 nowNanos,
                 host.isImporting(),
-                peers.values().stream().anyMatch(this::isAsideFirst) || (was && lacksPeers()),
+                peers.values().stream().anyMatch(this::isAsideFirst),
                 peers.values().stream()
                         .filter(peer -> peer.node != services.node() && (isInTouch(peer) || peer.isShared(ticks)))
                         .mapToLong(peer -> canLead(peer.node) ? peer.delayNanos : Starvation.MAX_DELAY_NANOS));
@@ -290,17 +290,6 @@ public final class Peers {
         } else if (was && !starvation.isStraggling()) {
             LOG.info("this server takes leads and leases again");
         }
-    }
-
-    /** Whether a quarter of its fellow replicas are away, as with a zone. Many ranges then have only one other reader. */
-    private boolean lacksPeers() {
-        List<Peer> fellows = peers.values().stream()
-                .filter(peer -> peer.node != services.node() && peer.isShared(ticks))
-                .toList();
-        long away = fellows.stream()
-                .filter(peer -> peer.stopping || !isInTouch(peer))
-                .count();
-        return away > 0 && 4 * away >= fellows.size();
     }
 
     /** Of two that stepped aside before either heard of the other, the one with the lower id stays there. */

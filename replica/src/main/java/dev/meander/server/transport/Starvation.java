@@ -50,7 +50,7 @@ final class Starvation {
         this.lastNanos = loop.nanos();
     }
 
-    /** It is {@code needed} if too many peers are away, or another straggler has the better right to be aside. */
+    /** It is {@code needed} if another straggler has the better right to be aside. */
     void tick(long nowNanos, boolean importing, boolean needed, LongStream peerDelays) {
         long late = nowNanos - lastNanos - tickNanos;
         lateNanos = smoothed(lateNanos, late);
