@@ -51,7 +51,7 @@ overlap could share their rounds, as watches do, and a home could say what is do
 ## On real processes
 
 A second model tried to make it miscount, on four servers with `range.max-items=4000`. 60,000 items moved about 900 times a second: in a city, across the antimeridian, around each pole, and between all four.
-Nine grids, each with a known total, were asked in turn for four minutes. Meanwhile two servers were killed, and servers were paused fifteen times, for 0.6 to 7 s, and ranges split and merged.
+Nine grids, each with a known total, were asked in turn for four minutes. Meanwhile two servers were killed, and servers were paused a dozen times or more, for 0.6 to 7 s, and ranges split.
 
 All 3,936 grids were right, and none failed. 3,926 came from sums, with 53,970 records undone and 20,969 second rows left out, so the corrections were needed and used.
 At rest, 269 grids and tiles at the poles and the antimeridian agreed with the items binned by another program.
