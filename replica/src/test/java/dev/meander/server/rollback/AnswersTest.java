@@ -3,7 +3,9 @@ package dev.meander.server.rollback;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Ids;
 import dev.meander.server.base.ClusterQuorum;
+import dev.meander.wire.Members;
 import dev.meander.wire.PairReport;
 import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
@@ -50,6 +52,20 @@ class AnswersTest {
     void soDoesOneThatHasJoinedSince() {
         testimonies.put(8L, Testimony.getDefaultInstance());
         assertThat(includeEveryReport(1, 2, 3, 4, 5, 6, 7, 8)).isFalse();
+    }
+
+    @Test
+    void groundNeedsAVoterThatAnswersAndHasAtMostOneSilent() {
+        assertThat(speakFor(SELF, 2, 5)).isTrue();
+        assertThat(speakFor(2, 5, 6)).isTrue();
+        assertThat(speakFor(2, 3, 5)).isFalse();
+        assertThat(speakFor(SELF, 2)).isFalse();
+    }
+
+    private boolean speakFor(long... voters) {
+        Members.Builder ground = Members.newBuilder();
+        LongStream.of(voters).forEach(node -> ground.addVoters(Ids.replica(node, 1)));
+        return new Answers(SELF, testimonies).speakFor(ground.build());
     }
 
     @Test
