@@ -83,6 +83,15 @@ class OutageScenarioTest {
         assertServesWithout(List.of(zone(2).get(1)));
     }
 
+    /** Some servers of the last zone have no peer left for their last seconds. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "4, 1"})
+    void theServerThatStaysDeadMayBeOfAnEarlierZone(long seed, int zone) {
+        start(seed, 12);
+        IntStream.range(0, 3).forEach(number -> losePower(zone(number), 4000));
+        assertServesWithout(List.of(zone(zone).get(1)));
+    }
+
     /** The layout says who may wait. Whether such a server does wait depends on what was under way. */
     @ParameterizedTest
     @CsvSource({"1, 3", "3, 8", "4, 9"})

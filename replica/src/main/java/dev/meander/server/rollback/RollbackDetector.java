@@ -140,6 +140,9 @@ public final class RollbackDetector {
 
     private List<Long> announcedParted = List.of();
 
+    /** Likewise the watchers. */
+    private Set<Long> watchers = Set.of();
+
     private Verdict verdict;
     /** In this start, even if it has been proved outdated since. */
     private boolean wasConfirmed;
@@ -525,7 +528,8 @@ public final class RollbackDetector {
                             .setOutdated(verdict == Verdict.OUTDATED)
                             .addAllPairReports(batch.getUnconfirmed() ? records.about(from) : List.of()));
         }
-        beatSeen |= batch.getSeenSyncs() >= syncsAtBeat;
+        // Beats that only others see would leave no peer with a current sighting.
+        beatSeen |= batch.getSeenSyncs() >= syncsAtBeat && (voters.contains(from) || watchers.contains(from));
         return true;
     }
 
@@ -787,6 +791,7 @@ public final class RollbackDetector {
     private void announce(boolean urgent) {
         DiskPeers peers = owner.peers();
         voters = peers.voters();
+        watchers = peers.watchers();
         announcedParted = partedVoters();
         // Those that a replica in doubt waits for may hold what this disk has lost, however long ago they parted.
         Parted word = sightings
