@@ -15,6 +15,8 @@ The third is the hard one. Call the returning server A, the dead one B, and the 
 copied, they acknowledge writes, they die, and A is set back. Every running disk is the same in both. No rule that only looks at evidence can heal the first and refuse the second.
 The second history has to be made impossible.
 
+In the end that failed, since the servers that forbid it [can be set back too](bugs/a-recorder-was-an-old-copy-too.md). The first two outages heal, and the third needs `vouch`.
+
 ## The options
 
 None but the last was built. The others were rejected by argument.
@@ -96,21 +98,23 @@ The price is six bytes in each batch, and one more reason to wait: the holders c
 - A write that was seen, but never acknowledged, could be lost, since the gate held back only the acknowledgement. It [now holds back the commit](bugs/a-seen-write-vanishes.md).
 - **A recorder that cannot write at all.** With a zone of six servers dead, a new pair needs all four others, and one such server stops writes to ranges that it has no part in. One that is only below
   its reserve still records. An acknowledgement from memory lost 60 writes above. A smaller quorum would make A and a dead zone one, so that no server could restart beside a dead zone.
-- A recorder that was set back too made the cluster lose writes. It [now counts as silent](bugs/a-recorder-was-an-old-copy-too.md).
+- A recorder that was set back too made the cluster lose writes. So the lack of a report [now confirms nothing by itself](bugs/a-recorder-was-an-old-copy-too.md).
 - By argument, with no test: the holders change after the copy and then change back, so that the fingerprints agree. Or the receipt of a write that changed nothing is lost with the copy, and a duplicate of that write, still in the network, then takes effect.
 
 ## What still waits
 
 | Case | The history that looks the same |
 |---|---|
-| A range had been acknowledging without C, then A and B die within 2 s of each other, and not all peers stop with them | They are cut off instead, and acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
-| A, B and C stop together, and most of A's peers do not | The three are cut off first, and C has not synced their last writes. |
+| A and B die within 2 s of each other, and the site does not lose power with them | They are cut off instead, and their recorders are set back with A. |
+| A range had been acknowledging without C, and not all peers stop with A and B | They acknowledge under the report that they already have. With `reads.followers=0` every busy range is in that state. |
 | A and the silent servers are a quorum, as two of three or four are | They record each other's reports. |
-| They are a quorum with those that may have stopped with A, as when two zones die together | Those record the reports, and are set back with A. |
+| The power fades, and they are a quorum with A's zone | That zone records the reports, and is set back with A. |
 | The holders have changed since A's last beat | Those that recorded its pair have left, or B counted other holders. |
 | Some other ground has two silent voters, and A's peers run on | A's home sent a write there, and only those two have the hearsay. |
 
-The first is not rare on a starved machine, where leaders often stop waiting for a slow reader: `meander check` met it with six servers on three cores. The error now says so.
+The second is not rare on a starved machine, where leaders often stop waiting for a slow reader: `meander check` met it with six servers on three cores. The error now says so.
+
+A range that had just moved to A was one more case: A named its dead voter only with the next beat. It now does at once.
 
 Each needs the peers' evidence to be missing too. One `meander vouch --all` ends them.
 
@@ -131,5 +135,5 @@ A start of the whole cluster still greets between all pairs, and so does a start
 
 ## Tests
 
-`OutageScenarioTest` has the outages, on 3 to 48 servers. `HiddenWritesScenarioTest` plays the second history in random forms on 5 to 24 servers; 500 seeds of it lost no write, and its scripted cases catch the
+`OutageScenarioTest` has the outages, on 3 to 48 servers. `HiddenWritesScenarioTest` plays the second history in random forms on 5 to 24 servers; 500 seeds of it lost no write, and its scripted cases or the unit tests catch the
 removal of each condition. `RollbackCostScenarioTest` bounds the costs. The seeds have the fault `SITE_OUTAGE`, and `meander check` has `zone-stays-down`, `fading-power` and `zone-and-one`.

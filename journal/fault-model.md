@@ -27,6 +27,30 @@ A's disk and C's are equal in both columns, and only B's differs.
 
 Test: `OldDiskLimitsScenarioTest`.
 
+## Two that die together
+
+[Pair reports](dead-peers.md) were to let one of two such servers return alone. Their author then withdrew that for two zones, and a second model tried to refute the withdrawal. It holds, and for two single servers too.
+
+| Should serve | Loses a write |
+|---|---|
+| Zones A and B die at one moment. A returns. | Zone C is cut off at that moment, and A's disks are copied. A and B are a quorum, and save a write. Both die, and A returns on the copies. |
+| Servers A and B die at one moment. A returns. | At that moment A's disk is copied, and the other machines with their memory. A and B save a write, and die. All but B are set back. |
+
+Every running disk and process is equal in both columns. In the first row, whatever A and B wrote is gone with B and the restore, so no report can help. C can only tell the silence of a cut from that of a dead machine, and they are the same silence.
+In the second, any quorum that includes A and B will do in place of all. Neither right column is within 0.4.0's limit, so both left columns wait for `vouch`.
+
+| Attempt | Why it fails |
+|---|---|
+| A's machine has not rebooted | A folder can be restored without a reboot. And a loss of power is a reboot. |
+| A's count of syncs in memory that lasts until a reboot | It would heal two processes that are killed, and no loss of power. But a volume can run on another machine meanwhile, and come back to the first as a copy that has that very count. 0.4.0 waits there. |
+| A stopped in good order | Already used: it parts from all its voters. |
+| Make a new pair wait for seconds, and distrust a recorder that others have missed for that long | The others can be set back too. It would narrow the second row and not close it, and lengthen every failover. |
+| Let a quorum need a server of the third zone | It closes the first row, but then the loss of one zone stops the other two. |
+
+None was built. A server that is itself restored with its memory does not start at all, and looks as if it had been paused. By argument, no release has caught that while the servers that saw it go on were away. The fault model now says so.
+
+Tests: `aWholeZoneOfRecordersMayBeOldCopies` and `theOnlyRecorderMayBeRestoredWithItsMemory` in `HiddenWritesScenarioTest`, and the three in `OutageScenarioTest` that need one `vouch`.
+
 ## Copied folders
 
 | Must serve | Lacks writes |

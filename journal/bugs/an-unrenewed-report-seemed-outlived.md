@@ -9,4 +9,6 @@ It did not if the power went after 2 s or 12 s.
 
 **Fix.** The renewal that leaves them behind skips eight serials. The price is that a recorder in the sample which loses touch at that very renewal does not count as recent either.
 
+At first that counted only the servers that had acknowledged the report. One whose acknowledgement was lost has it too, so all that were sent it count now.
+
 **Test.** `HiddenWritesScenarioTest.aLossOfPowerAfterALateReportNeedsNoOperator`.

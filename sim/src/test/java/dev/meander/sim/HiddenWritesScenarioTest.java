@@ -710,6 +710,15 @@ class HiddenWritesScenarioTest {
     /** The planner would hand it back, and the writes after a cut would then wait for an election. */
     private void keepHomeLedByPartner() {
         censor(message -> message.getControl().hasOrders());
+        if (stage.leader(Key.CONTROL) == partner) {
+            // Its orders to itself do not cross the network.
+            stage.lead(
+                    Key.CONTROL,
+                    stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL)).stream()
+                            .filter(machine -> machine != partner && machine != restored)
+                            .findFirst()
+                            .orElseThrow());
+        }
         stage.lead(HOME, partner);
         stage.put(bike(0), PLACE);
         assertThat(stage.leader(HOME)).isSameAs(partner);

@@ -61,6 +61,9 @@ final class PairReporter {
     private final Map<Long, Long> answeredTicks = new HashMap<>();
 
     private PairReport report = PairReport.getDefaultInstance();
+    /** Those that may have it, though their acknowledgements were lost. */
+    private Set<Long> recipients = Set.of();
+
     private List<Long> reportedParted = List.of();
     private long recordedSerial;
     private long ticks;
@@ -137,10 +140,9 @@ final class PairReporter {
         ClusterQuorum sample = owner.recorders().sample();
         if (!partners.isEmpty() && sample.isMetBy(this::answers)) {
             // The others will outlive their copies, which must then not pass for recent.
-            boolean leavesSome = acknowledged.keySet().stream()
-                    .anyMatch(node -> isOutsideSample(node) && has(node, report.getSerial()));
-            describe(leavesSome ? Answers.RECENT_REPORTS : 0);
-            send(sample.members());
+            describe(sample.members().containsAll(recipients) ? 0 : Answers.RECENT_REPORTS);
+            recipients = sample.members();
+            send(recipients);
         } else {
             reportWidely();
         }
@@ -167,11 +169,16 @@ final class PairReporter {
         boolean overdue = partners.values().stream()
                 .anyMatch(partner -> partner.serial > recordedSerial && ticks - partner.addedTick >= BEAT_TICKS);
         // Those outside the sample that have an earlier report must not be left with it.
-        Set<Long> told = Set.copyOf(acknowledged.keySet());
-        send(overdue ? recorders.all().members() : Sets.union(recorders.sample().members(), told));
+        Set<Long> told = Sets.union(acknowledged.keySet(), recipients);
+        recipients = Set.copyOf(
+                overdue
+                        ? recorders.all().members()
+                        : Sets.union(recorders.sample().members(), told));
+        send(recipients);
         if (partners.isEmpty()) {
-            acknowledged.keySet().retainAll(recorders.sample().members());
-            answeredTicks.keySet().retainAll(recorders.sample().members());
+            recipients = recorders.sample().members();
+            acknowledged.keySet().retainAll(recipients);
+            answeredTicks.keySet().retainAll(recipients);
         }
     }
 

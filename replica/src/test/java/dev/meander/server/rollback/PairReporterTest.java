@@ -3,12 +3,14 @@ package dev.meander.server.rollback;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.PairReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +19,7 @@ class PairReporterTest implements PairReporter.Owner {
             LongStream.rangeClosed(1, 400).boxed().collect(toMap(node -> node, node -> "z" + node % 3))));
     private final PairReporter reporter = new PairReporter(this, 1);
     private final Map<Long, PairReport> sent = new HashMap<>();
+    private LongPredicate answers = _ -> true;
 
     @Test
     void renewalsGoBackToTheSampleButAllHearOfThePairsEnd() {
@@ -27,6 +30,16 @@ class PairReporterTest implements PairReporter.Owner {
         sent.clear();
         reporter.setParted(List.of(2L));
         assertThat(sent).hasSize(399);
+    }
+
+    @Test
+    void aCopyOutsideTheSampleIsLeftBehindThoughItsAcknowledgementWasLost() {
+        Set<Long> sample = recorders.sample().members();
+        answers = sample::contains;
+        assertThat(beat()).isEqualTo(399);
+        long serial = sent.get(400L).getSerial();
+        beat();
+        assertThat(sent.values()).isNotEmpty().allMatch(report -> report.getSerial() > serial + Answers.RECENT_REPORTS);
     }
 
     @Test
@@ -73,7 +86,7 @@ class PairReporterTest implements PairReporter.Owner {
         sent.clear();
         var _ = reporter.isRecorded(2);
         tick(List.of(), RollbackDetector.BEAT_TICKS);
-        sent.forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
+        Maps.filterKeys(sent, answers::test).forEach((node, report) -> reporter.acknowledged(node, report.getSerial()));
         return sent.size();
     }
 
