@@ -193,7 +193,7 @@ class RollbackDetectorTest {
         }
     }
 
-    private enum Gap {
+    enum Gap {
         NONE,
         SILENT_QUORUM,
         SILENT_GROUND,
