@@ -89,9 +89,6 @@ public record Bench(
         // What loading or an earlier run left on the heap would otherwise be collected in this run's time.
         System.gc();
         Duration wait = start == null ? Duration.ofMillis(50) : Duration.between(Instant.now(), start);
-        long cycle = 1000L * dev.meander.protocol.Switches.VARIANTS.length;
-        wait = wait.plusMillis(
-                Math.floorMod(-(System.currentTimeMillis() + wait.toMillis() + workload.warmUpNanos() / 1_000_000), cycle));
         checkArgument(wait.isPositive(), "--start-at had passed by %s s when this shard was ready", -wait.toSeconds());
         long origin = System.nanoTime() + wait.toNanos() + workload.warmUpNanos();
 

@@ -151,7 +151,7 @@ public final class ClientLoop {
         return paging
                 + Math.max(
                         readIntake.waitedNanos() / BEHIND_NANOS,
-                        (readIntake.size() + session.reads.running()) / (double) dev.meander.protocol.Switches.many);
+                        (readIntake.size() + session.reads.running()) / MANY_READS);
     }
 
     boolean hasBacklog() {
@@ -163,7 +163,7 @@ public final class ClientLoop {
     boolean isGathering() {
         long waiting = readIntake.size();
         return waiting > 0
-                && waiting < Math.min(MAX_BATCH, dev.meander.protocol.Switches.many + session.reads.running())
+                && waiting < Math.min(MAX_BATCH, MANY_READS + session.reads.running())
                 && readIntake.waitedNanos() < BEHIND_NANOS;
     }
 
