@@ -54,7 +54,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
             bytes.get();
             deadline = bytes.getLong();
         }
-        List<Receipt> receipts = new ArrayList<>(bytes.remaining() / RECEIPT_BYTES);
+        List<Receipt> receipts = bytes.hasRemaining() ? new ArrayList<>(bytes.remaining() / RECEIPT_BYTES) : List.of();
         while (bytes.hasRemaining()) {
             int flags = bytes.get();
             receipts.add(new Receipt(
@@ -100,7 +100,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
      * the disk.
      */
     HomeRow asLoaded(long expired) {
-        return exists() ? with(liveReceipts(expired, null)) : this;
+        return exists() && !receipts.isEmpty() ? with(liveReceipts(expired, null)) : this;
     }
 
     /** That of its last change, be it only to a receipt. */

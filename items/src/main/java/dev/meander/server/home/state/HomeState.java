@@ -713,27 +713,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public Loader loader() {
-        HomeTable loaded = new HomeTable(span.start().cell(), span.end().cell());
-        long expected = items;
-        long expired = Math.min(forgotten, rows.clean());
-        return new Loader() {
-            boolean sized;
-
-            @Override
-            public void row(Key key, byte[] name, byte[] value) {
-                if (!sized) {
-                    sized = true;
-                    loaded.presize(expected);
-                }
-                loaded.put(
-                        key.cell(), name, HomeRow.decode(ByteBuffer.wrap(value)).asLoaded(expired));
-            }
-
-            @Override
-            public void install() {
-                rows.setWhole(loaded);
-            }
-        };
+        return new HomeLoader(span, items, Math.min(forgotten, rows.clean()), table -> rows.setWhole(table));
     }
 
     /** Rows that are not on the disk yet stay, so no read ever waits for a checkpoint. */

@@ -1,0 +1,69 @@
+package dev.meander.server.home.state;
+
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.server.range.state.RangeState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Makes a home's table of all its stored rows. It reuses its arrays, since a start reads millions. */
+final class HomeLoader implements RangeState.Loader {
+    private final HomeTable table;
+    private final long expectedRows;
+    private final long expired;
+    private final Consumer<HomeTable> owner;
+
+    /** One for each length. The table copies a name. */
+    private byte[][] names = {};
+
+    private ByteBuffer block = ByteBuffer.allocate(0);
+    private boolean sized;
+
+    /** Leaves out the receipts up to version {@code expired}. */
+    HomeLoader(Span span, long expectedRows, long expired, Consumer<HomeTable> owner) {
+        this.table = new HomeTable(span.start().cell(), span.end().cell());
+        this.expectedRows = expectedRows;
+        this.expired = expired;
+        this.owner = owner;
+    }
+
+    @Override
+    public void row(Key key, byte[] name, byte[] value) {
+        put(key, name, ByteBuffer.wrap(value));
+    }
+
+    @Override
+    @SuppressWarnings("ByteBufferBackingArray") // It asks whether the buffer wraps this very array.
+    public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+        if (block.array() != bytes) {
+            block = ByteBuffer.wrap(bytes);
+        }
+        byte[] name = nameOfLength(valueAt - nameAt);
+        System.arraycopy(bytes, nameAt, name, 0, name.length);
+        put(key, name, block.limit(end).position(valueAt));
+    }
+
+    @Override
+    public void install() {
+        owner.accept(table);
+    }
+
+    private void put(Key key, byte[] name, ByteBuffer value) {
+        if (!sized) {
+            sized = true;
+            table.presize(expectedRows);
+        }
+        table.put(key.cell(), name, HomeRow.decode(value).asLoaded(expired));
+    }
+
+    private byte[] nameOfLength(int length) {
+        if (length >= names.length) {
+            names = Arrays.copyOf(names, length + 1);
+        }
+        if (names[length] == null) {
+            names[length] = new byte[length];
+        }
+        return names[length];
+    }
+}
