@@ -78,6 +78,61 @@ The scene here is three servers with 7 million copies and **one core each**, whi
 The limit on writes turns doubts into refusals, but more calls failed with it. It would also allow only one large write a round trip, for minutes if the data is larger than memory. It was taken out.
 So was a slower polling of reads that wait for a lease, which changed nothing.
 
+### A fixed limit was too low
+
+Counting the client's requests by the second showed the next obstacle. All ground could be answered 12 s after the start, but eight reads at a time carried only 500 to 2,000 a second, while the query threads used a seventh of a core.
+So the limit now follows the delay (`LoadingWindow`). That alone gains little, because four loaders, two compilers and the collector leave the loop and the query thread an eighth of the core each. So a start now has as many loaders as cores.
+
+| In turns, after the next section's change | Failed calls | Last second with over 100; with any | The slowest is ready, s |
+|---|---|---|---|
+| 8 reads, four loaders | 37,400; 56,000 | 17, 24; 26, 30 | 21; 26 |
+| A window, four loaders | 35,500; 51,800; 46,200 | 21, 23, 28; 22, 23, 30 | 29; 24; 28 |
+| 8 reads, one loader | 50,600; 50,100 | 25, 25; 25, 28 | 36; 38 |
+| **A window, one loader** | 29,500; 34,200; 41,200 | 16, 18, 21; 25, 28, 28 | 35; 35; 37 |
+| At 6,000 a second: 8 reads, four loaders | 161,900; 131,300 | 31, 28; 33, 28 | 24; 23 |
+| At 6,000 a second: **a window, one loader** | 134,800; 87,300 | 33, 23; 39, 23 | 39; 47 |
+
+Two runs were lost to a late start of the load. The first pair at 6,000 also failed calls before the restart, which are counted.
+
+About a quarter fewer calls fail, and **the last one fails no sooner**. The cost is that a server under load is ready later, since it serves meanwhile. Without calls, one loader is as quick as four.
+Four loaders on one core are twice as many as a machine of two cores had, so both the gain and the cost should be smaller there.
+
+## Where a start's time goes
+
+The same scene, on one core. The profile is of the first 30 s under load, of which loading took 21.
+
+| | Processor seconds |
+|---|---|
+| The optimizing compiler; the quick one | 5.5; 3.1 |
+| Loaders: the ground's blocks 1.7, homes 1.7, merging runs 1.3. Across these, page faults are 1.3 | 5.4 |
+| The loop | 4.9 |
+| The query thread, refused searches included | 3.9 |
+| The collector | 2.4 |
+| A sweep that the import had left unfinished. Its rests are at most 5 ms, so on a full core it takes a full share | 1.5 |
+| Starting Java and opening the disk, with the log's replay | 0.7 |
+| Checkpoints and the log; reading cold rows | 0.8; under 0.1 |
+
+**The roofline** for 2 GB on the disk and 1.5 GB in memory is about 1.3 s, going by the profile's own rates: 0.3 to read and check them, 0.2 to copy them, and 0.8 to fault in the pages. The loaders take four times that, and a start without calls ten times.
+No part is over a third, so nothing short of storing blocks as memory has them, and of keeping compiled code, gives a multiple.
+
+Each row below is three starts without calls. The variants ran side by side, one on each server, and took turns on the servers, since the machine's speed changed by a third within minutes.
+
+| Change | Seconds until ready, before | After | |
+|---|---|---|---|
+| **Homes are loaded without garbage** (`HomeLoader`) | 17.1; 17.6; 18.0 | 14.3; 16.9; 16.3 | They made 2 of 3.2 GB. The collector takes 1.5 s, from 2.2. |
+| And merging runs reuses its row objects | 14.3; 16.9; 16.3 | 14.5; 14.5; 15.7 | Every other thread was quicker too, so no gain is shown |
+| Shenandoah skips its learning cycles | 13.6; 13.9; 13.7 | 14.5; 12.9; 13.1 | The collector takes 0.5 s less, but would meet its first import blind |
+| Ten times the optimizing compiler's thresholds | 15.4; 14.7; 13.8 | 15.0; 15.0; 12.3 | It takes 0.9 s less, and the loaders and the collector more |
+| Five times the quick compiler's | 15.4; 14.7; 13.8 | 16.0; 14.0; 15.3 | |
+
+Two more were tried on all three servers, in turns, twice each:
+
+- **Huge pages.** Shenandoah asks for them only for the initial heap, so a small server has 47 MB of them in 3.3 GB. With the whole heap from the start it has all, and was ready in 21 to 22 s, against 17 to 20.
+  Our guess is that this virtual machine's host must back each afresh. What they would gain searches afterwards was not measured.
+- **The ahead-of-time cache,** trained on a restart under load. Servers listen after 1.6 s in place of 2.8, but the loaders take 10.5 s in place of 7, and servers were ready after 28 to 31 s, against 22 to 26. We did not find out why.
+
+Before any search is answered, 7 to 10 s pass on one core: 3 to start, and the rest to confirm the disks and elect, all in code that has never run. So on such a machine the target of 10 s is out of reach whatever the data.
+
 ## One server restarts
 
 A restarted server got its full share of reads at its first ping, and each of them waited for a hedge. Now it gets none while it loads or catches up. For 20 s more it gets copies, whose replies are dropped,

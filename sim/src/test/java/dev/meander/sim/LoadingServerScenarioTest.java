@@ -36,22 +36,34 @@ class LoadingServerScenarioTest {
             stage.put(Stage.bike(0), PLACE);
             assertThat(stage.client.readNow(SEARCH).hits()).hasSize(1);
         }
-        sent.clear();
     }
 
     @Test
     void aBurstOfSearchesWaitsInTheClient() {
+        assertThat(sentAtOnce()).isBetween(1L, 24L);
+    }
+
+    @Test
+    void aServerThatAnswersInTimeGetsMore() {
+        for (int i = 0; i < 5; i++) {
+            sentAtOnce();
+        }
+        assertThat(sentAtOnce()).isGreaterThan(24);
+    }
+
+    /** How many searches of a burst leave before the first reply. */
+    private long sentAtOnce() {
+        sent.clear();
         List<Result> results = new ArrayList<>();
         for (int i = 0; i < BURST; i++) {
             stage.client.read(SEARCH, Pace.EAGER, results::add);
         }
         stage.cluster.await("the answers", 5, () -> results.size() == BURST);
 
-        assertThat(sent.stream()
-                        .takeWhile(message -> !message.hasQueryReply())
-                        .filter(Message::hasQuery)
-                        .count())
-                .isBetween(1L, 24L);
         assertThat(results).allSatisfy(result -> assertThat(result.hits()).hasSize(1));
+        return sent.stream()
+                .takeWhile(message -> !message.hasQueryReply())
+                .filter(Message::hasQuery)
+                .count();
     }
 }

@@ -47,6 +47,8 @@ public final class Peer {
 
     long warmthNanos;
 
+    final LoadingWindow whileLoading = new LoadingWindow();
+
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;
 

@@ -99,6 +99,10 @@ public final class Peers {
             heard(peer, peer.detector, reply, now);
             if (reply.hasQueryReply() || reply.hasFetchReply()) {
                 peer.detector.answeredRead(sent);
+                peer.whileLoading.answered(now - sent, peer.detector.owed());
+            }
+            if (!peer.isLoading()) {
+                peer.whileLoading.reset();
             }
             if (timed && isSmallAnswer(reply)) {
                 peer.observe(now - sent, slowNanos(), now);

@@ -31,7 +31,6 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

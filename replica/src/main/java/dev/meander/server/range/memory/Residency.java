@@ -302,8 +302,9 @@ public final class Residency implements ReplicaHost.Memory {
                 .forEach(this::load);
     }
 
+    /** More readers than cores would only starve the loop, which has elections to hold meanwhile. */
     private int mostReads() {
-        return starting ? Math.clamp(services.loop().processors(), MAX_READS, Disk.MOST_READS) : MAX_READS;
+        return starting ? Math.min(services.loop().processors(), Disk.MOST_READS) : MAX_READS;
     }
 
     private void resumeReads() {
