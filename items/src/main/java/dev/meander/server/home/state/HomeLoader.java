@@ -34,7 +34,8 @@ final class HomeLoader implements RangeState.Loader {
     }
 
     @Override
-    @SuppressWarnings("ByteBufferBackingArray") // It asks whether the buffer wraps this very array.
+    @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"
+    }) // It asks whether the buffer wraps this very array.
     public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
         if (block.array() != bytes) {
             block = ByteBuffer.wrap(bytes);
