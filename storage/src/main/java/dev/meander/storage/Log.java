@@ -52,7 +52,6 @@ final class Log {
     }
 
     void append(byte[] batch, Runnable synced) {
-        dev.meander.protocol.X.syncing = true;
         queue.add(new Batch(batch, synced));
     }
 
@@ -113,7 +112,6 @@ final class Log {
         segments.sync();
         told.syncEnded();
         end = writer.position();
-        dev.meander.protocol.X.syncing = !queue.isEmpty();
         reporter.deliver(callbacks);
     }
 }

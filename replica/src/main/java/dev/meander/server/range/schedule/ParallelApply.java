@@ -82,7 +82,7 @@ public final class ParallelApply {
 
     /** If entries of this size in all are not, each range applies its own in its turn. */
     public boolean isWorthSharing(long bytes) {
-        return bytes >= dev.meander.protocol.X.or(dev.meander.protocol.X.share, (int) minBytes) || (bytes > 0 && awake.get() > 0);
+        return bytes >= minBytes || (bytes > 0 && awake.get() > 0);
     }
 
     /** Queues the job. {@link #start} must follow. An {@code exclusive} job needs the loop to do nothing else meanwhile. */

@@ -57,7 +57,7 @@ public final class ProposalBatcher {
         if (waiting.size() > 1) {
             return;
         }
-        if (overlaps > CROWDED_OVERLAPS && dev.meander.protocol.X.pace >= 0 && periodMicros > 0) {
+        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
             long stretch = completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
             long period = periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
             long waitMicros = period - Math.floorMod(clock.now(), period);
