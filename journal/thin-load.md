@@ -113,7 +113,78 @@ A real client, with searches thinned out over six servers to make its links as s
 | And a witness that has just been heard counts as twice as quick | 2.76 | 2.55 |
 | And a server that has just been heard counts as a quarter as dear | 2.80 | 2.50 |
 
-So it saves 4 to 5% of a sparse client's packets. Answers of 15 KB to 4 MB were no slower, with segments of 1,400 bytes or loopback's. The last two rows were not kept: they save as much again, but by choosing slower servers. The wait cannot be made longer than 40 ms.
+Those runs were short. In six turns of 4 s each way, with 100 searches a second on nine servers, a call took 2.73 packets before and 2.48 after, and nothing was sent twice. **So it saves 4 to 9% of a sparse client's packets.** With 400 writes a second it saved
+nothing: 14.5 packets for each request of the client, both ways. Answers of 15 KB to 4 MB were no slower between plain sockets, with segments of 1,400 bytes or loopback's.
+
+The last two rows were not kept, since they choose slower servers to save a few percent. Their code is in 329a4c37.
+
+**Between servers the cause is another.** Linux acknowledges at once when a second small segment arrives before anything has gone back, and a read then empties the socket. Two plain sockets that sent in random turns took 1.34 packets a message. When each
+read left the last byte in the socket, having only peeked at it, they took 1.02. That would save up to a fifth of a write's packets. It was not built: Netty cannot peek, and the client's Java 17 has no way to call the kernel.
+
+## A second look: what is left against the roofline
+
+The scene `thin` ran once on the idle machine, from which the host withheld 8% of the time. Searches and writes then ran alone, at their rates in the mix.
+
+| | A search | A write | The mix |
+|---|---|---|---|
+| Servers' CPU, µs, with their background work | 256 | 1,895 | 638 |
+| `bench floor`, 24 servers in one process | 17 | 337 | 97 |
+| Packets with data, the client's included | 4.2 | 11.2 | 5.2 |
+| The least that the protocol needs, if none is shared | 4 | 12 | 5.7 |
+| Bare acknowledgements | 0.2 | 2.9 | 0.7 |
+| Times that a loop; a log's thread gets a core | 0.3; 0.1 | 11.8; 11.7 | 1.6; 1.6 |
+| System calls; syncs, on six servers of the shared machine | 7.8; none | 52; 2.9 | |
+
+A search needs a request, a ping and their replies. A write needs the client's call, the home's append to one follower, the step, and a reply to each. On the ground it needs two appends, two words between the followers, and two reports. That is five
+syncs, and a sixth for the home's other follower.
+
+**No message is sent that the protocol does not need.** On 96 simulated servers with 200 writes a second each, a write made 11.8 messages and 4.4 batches of the log. Commit notices, heartbeats and 4.6 replies that nobody waits for all ride on those. We expected some
+work for each write that grows with the cluster, and the profile of that run showed none.
+
+Profiles of three of the 24 servers, with kernel stacks, scaled to each kind of thread's CPU in the mix. They add up to 602, since each is a median of its own.
+
+| µs an operation | The loop | Query threads | The log | Others |
+|---|---|---|---|---|
+| Sleeping and waking | 50 | 32 | 16 | |
+| Sending, which on loopback includes the receiver's TCP | 56 | 44 | | |
+| Receiving | 18 | 12 | | |
+| Writing and syncing | | | 57 | |
+| **Sockets, wake-ups and syncs: 285** | | | | |
+| Applying; searching and copying rows | 18 | 37 | | |
+| **With those, the roofline of this protocol: 340** | | | | |
+| Parsing; encoding | 24; 18 | 12; 14 | | |
+| Raft and leases; homes and steps | 50; 30 | | | |
+| Ticks | 9 | | | |
+| Checks, queues and metrics | 24 | 27 | 5 | |
+| The compiler; checkpoints, merges and the collector | | | | 18; 32 |
+
+So **300 µs lies below what this protocol's packets, syncs and data cost on this machine**, and the server takes 1.8 times that roofline. The rest is spread thinly: on six servers no Java method had over 1%. With a full server's 280 replicas, ticks rose to 9% of the loop, and nothing else stood out.
+
+Only another protocol moves the roofline. These were counted, and not built.
+
+| Change | Saves | Why not |
+|---|---|---|
+| [One commit for a move](anchors.md) | 4 of a write's 12 messages, and 2 or 3 of its 6 syncs | The change feed rests on the homes' versions |
+| No witness | Half of a search's messages, and 28% of the mix's | A paused machine could give a stale answer |
+| The ground's entries go along a chain, with the reports coming back along it | 2 of a write's 12 messages | One more round trip, and new cases of failure for the gate of pairs |
+
+### Naps, once more
+
+The loop sleeps for a fixed time whenever it has run out of work, and then takes all that has come. The code is in 329a4c37. Four turns of 5 s each, in the run above. No call failed, and no answer was wrong.
+
+| Nap, ms | Pulse | All, µs | Loop; log | Packets | Query p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| **None** | **On** | 638 | 297; 78 | 5.9 | 0.74 / 4.4 | 23 / 45 |
+| None | Off | 608 | 306; 82 | 6.3 | 0.86 / 4.6 | 15 / 36 |
+| 0.5 | Off | 594 | 282; 80 | 6.2 | 0.72 / 5.0 | 17 / 30 |
+| 1 | On | 535 | 243; 64 | 5.9 | 0.62 / 4.5 | 19 / 35 |
+| 1 | Off | 545 | 250; 71 | 6.1 | 0.54 / 3.8 | 16 / 29 |
+| 2 | Off | 494 | 212; 57 | 5.8 | 0.59 / 3.6 | 24 / 40 |
+
+Distrust the latencies. Writes took 9 ms without naps in earlier runs, and here the seconds were matched to the turns only roughly. Six servers on the shared machine show the price more clearly: a write's median went from 6.4 ms to 14 or 16 with a nap of 1 ms, and to 23 with one of 2.
+There 1 ms saved nothing in one run, and 13% in another. Ending the nap when the log has synced gave back most of the gain.
+
+A nap saves a seventh to a fifth of the CPU, and no packets. **It was not kept.** On a fast network it doubles a write's wait. On a slow one it should pay, but it lengthens the measured round trip, by which a [crowd's steps](crowds-on-two-cores.md) rest, and we had no slow network to try that on.
 
 ## Against Valkey
 
@@ -130,5 +201,6 @@ For 10 results, sockets are 30% of the server's time and the search 35%, nearly 
 
 ## What is left
 
-- A fifth of the packets between three servers on loopback were bare TCP acknowledgements. Sparser links should have more.
+- A fifth of a write's packets are [bare TCP acknowledgements](#acknowledgements-on-sparse-links).
+- [Naps](#naps-once-more), on real machines and with the stadium.
 - In `thin`, the compiler and the merges that follow the import took 20 to 90 µs. A server that has run for long is spared most of that.
