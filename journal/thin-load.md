@@ -138,7 +138,7 @@ The scene `thin` ran once on the idle machine, from which the host withheld 8% o
 A search needs a request, a ping and their replies. A write needs the client's call, the home's append to one follower, the step, and a reply to each. On the ground it needs two appends, two words between the followers, and two reports. That is five
 syncs, and a sixth for the home's other follower.
 
-**No message is sent that the protocol does not need.** On 96 simulated servers with 200 writes a second each, a write made 11.8 messages and 4.4 batches of the log. Commit notices, heartbeats and 4.6 replies that nobody waits for all ride on those. We expected some
+**Hardly a message is sent that the protocol does not need.** On 96 simulated servers with 200 writes a second each, a write made 11.8 messages and 4.4 batches of the log. Commit notices, heartbeats and 4.6 replies that nobody waits for all ride on those. We expected some
 work for each write that grows with the cluster, and the profile of that run showed none.
 
 Profiles of three of the 24 servers, with kernel stacks, scaled to each kind of thread's CPU in the mix. They add up to 602, since each is a median of its own.
