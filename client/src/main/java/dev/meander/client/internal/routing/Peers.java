@@ -34,7 +34,6 @@ public final class Peers {
     public final Stamps stamps;
     public final TransitLimits transit;
     public final ExtraRequests extras;
-    public final ExtraRequests rounds;
 
     /** How far the cluster's time is ahead of the loop's. */
     private long timeAheadMillis;
@@ -64,7 +63,6 @@ public final class Peers {
         this.stamps = stamps;
         this.transit = new TransitLimits(loop);
         this.extras = new ExtraRequests(loop);
-        this.rounds = new ExtraRequests(loop);
         this.calls = calls;
         this.reads = reads;
         this.hedgeDelay = hedgeDelay;
@@ -274,7 +272,6 @@ public final class Peers {
         detector.heard(now);
         if (!reply.hasPing() && !reply.hasFailure()) {
             extras.answered();
-            rounds.answered();
         }
         peer.warmth = reply.getWarmth();
         peer.warmthNanos = now;

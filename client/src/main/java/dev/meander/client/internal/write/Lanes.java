@@ -188,10 +188,7 @@ final class Lanes {
 
     private void endRound(Lane lane, long now) {
         lane.search.restart();
-        lane.notBeforeNanos = now
-                + (!cluster.peers.rounds.spend()
-                        ? cluster.loop.random().nextLong(100_000_000, 1_000_000_000)
-                        : ROUND_GAP_NANOS);
+        lane.notBeforeNanos = now + ROUND_GAP_NANOS;
         lane.leaderless = true;
         if (cluster.isHopeless(lane.route)) {
             // Later writes get their own round at once, and with it a quick answer.
