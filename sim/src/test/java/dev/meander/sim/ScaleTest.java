@@ -102,6 +102,9 @@ class ScaleTest {
         return items;
     }
 
+    /** Messages that leave for one computer in the same turn share a packet. */
+    private record Traffic(long messages, long packets, long bytes) {}
+
     /** Each server has the same ranges and load, whatever their number. */
     private static final class Costs {
         /** Among few servers, peers that are chosen for different jobs are often the same. */
@@ -124,8 +127,8 @@ class ScaleTest {
         }
 
         Map<String, Double> measure() {
-            LongSummaryStatistics idle = traffic(0, 0);
-            costs.put("messages of an idle server", (double) idle.getCount() / servers / MEASURED_SECONDS);
+            Traffic idle = traffic(0, 0);
+            costs.put("messages of an idle server", (double) idle.messages / servers / MEASURED_SECONDS);
             note("a move", traffic(CALLS_PER_SERVER, 0), idle);
             note("a search", traffic(0, CALLS_PER_SERVER), idle);
             assertThat(load.takeFailures()).isEmpty();
@@ -139,12 +142,18 @@ class ScaleTest {
             return costs;
         }
 
-        private LongSummaryStatistics traffic(int moves, int searches) {
+        private Traffic traffic(int moves, int searches) {
             load.run(moves * servers, searches * servers);
             cluster.world.runFor(SECONDS);
             MessageCounts counts = new MessageCounts(cluster);
             Set<List<Computer>> links = new HashSet<>();
-            Runnable stop = cluster.network.tap((from, to, _) -> links.add(List.of(from, to)));
+            Set<List<Object>> packets = new HashSet<>();
+            Runnable stop = cluster.network.tap((from, to, message) -> {
+                links.add(List.of(from, to));
+                if (!message.hasMapReply()) {
+                    packets.add(List.of(from, to, cluster.world.now()));
+                }
+            });
             cluster.world.runFor(MEASURED_SECONDS * SECONDS);
             stop.run();
             costs.putIfAbsent(LINKS, (double) links.size() / servers);
@@ -154,13 +163,14 @@ class ScaleTest {
             byKind.remove("map_reply");
             byKind.values().forEach(all::combine);
 
-            return all;
+            return new Traffic(all.getCount(), packets.size(), all.getSum());
         }
 
-        private void note(String call, LongSummaryStatistics loaded, LongSummaryStatistics idle) {
+        private void note(String call, Traffic loaded, Traffic idle) {
             double calls = (double) CALLS_PER_SERVER * servers * MEASURED_SECONDS;
-            costs.put("messages of " + call, (double) (loaded.getCount() - idle.getCount()) / calls);
-            costs.put("bytes of " + call, (double) (loaded.getSum() - idle.getSum()) / calls);
+            costs.put("messages of " + call, (double) (loaded.messages - idle.messages) / calls);
+            costs.put("packets of " + call, (double) (loaded.packets - idle.packets) / calls);
+            costs.put("bytes of " + call, (double) (loaded.bytes - idle.bytes) / calls);
         }
 
         /** A server is disturbed if it is asked about the disk, or changes its witness token. */
