@@ -58,6 +58,13 @@ sender's demand, with at most eight calls in flight for each range. It was short
 What swamps a crowd's first leaders is packets, not bytes, as far as we can tell: 150 homes times a dozen pieces may each keep a call in flight. The link's window sends one
 home's calls in bursts that share a packet, and rests between them. A receiver could dictate that rest, but that is the same controller at the other end. a02a47e took the credits out.
 
+## Writes that stayed in doubt
+
+After a change to the client's pings, the test's p99 among six servers was 5.9 s. As the overload began, one loop was silent for half a second, so clients took back the 1,846 writes that it held. It then refused 684 of them. But a write that has been taken back is in doubt,
+and so cannot be refused: those were sent again until they were saved, for up to 9 s. With the old pings the same happened in one seed of three, and with the new in all three.
+
+A write now counts its doubts, and a late refusal as overloaded ends that attempt's (92bc07a8). In three seeds, the worst p99 of a second from the eighth on fell from 8.8, 7.5 and 1.2 s to 1.2, 1.1 and 1.2 s.
+
 ## Left
 
 - A prompt queue takes any burst that fits in `writes.max-pending`. Twenty loaders on a very slow range can still have more admitted than it finishes within their timeout.

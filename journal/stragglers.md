@@ -58,3 +58,8 @@ A zone was then cut off for 20 s and back for 20 s, with all servers slowed thro
 - **Every change of a leader or reader still reaches every server three times,** and a new gossip peer sends its whole map. At 37,000 ranges that is 85 times the model's cost for a zone's loss. It is paced to one page a tick from each peer.
 - Nothing new drops work whose caller has given up.
 - The model was not run at 400 servers. At 24, with twice the ranges each and dearer bytes, it did not end within 100 s of one shared core.
+
+## A return when a zone goes
+
+A server that is aside when a zone is cut off stays there, and its ranges have one reader. 0634a785 brought it back as soon as a quarter of its fellow replicas were silent, and was reverted. Among three servers it came back anyway. Among 18, slowed eight times, it came and went
+by turns, and as many calls failed, about 300 a second: with the zone away, every write needs it. So rule 1 does not always hold a server back while a zone is away. We did not find out why.
