@@ -17,6 +17,12 @@ class LauncherCacheTest {
         Launcher.run(dir, "MEANDER_OPTS=-Xmx1k ./meander get a").exits(Exit.FAILED, "Too small maximum heap");
     }
 
+    @Test
+    void aLargeMachineMakesACacheThatSuitsSmallHeaps() throws IOException, InterruptedException {
+        Launcher.run(dir, "MEANDER_OPTS='-XX:MaxRAM=200g -XX:+PrintCommandLineFlags' ./meander get")
+                .exits(Exit.INVALID, "-XX:+UseCompressedOops");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"MEANDER_OPTS=-Xshare:auto", "touch classes.aot; JAVA_TOOL_OPTIONS=-Xshare:off"})
     void flagsThatJavaRefusesBesideACacheLeaveItOut(String setting) throws IOException, InterruptedException {
