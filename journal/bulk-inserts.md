@@ -138,5 +138,58 @@ One call for each server was not built. The calls of one instant already share t
 
 A restore goes as fast as an import. Three servers on eight cores of a busy machine restored 4 million items in 21.3 s, and imported them in 20.1 s, in one run. A loop took 2.8 µs a row, and a server wrote 1,000 bytes.
 
-**Importing ids that exist is still slower than in 0.4.0.** On the same cores, 3 million rows a second time took 29 to 41 s in four runs, against 22.5 s in one of 0.4.0. Writing pending changes to the manifest was 9% of a server's time, so we guessed that the
-window of 96,000 rows was too deep, where 0.4.0 had 40,000. With 39,000 it took 32.8 s against 33.5, so the guess was wrong, and the change of one constant was dropped. The cause is not known.
+## Importing ids that exist
+
+This was slower than in 0.4.0. On the same cores, 3 million rows a second time took 29 to 41 s in four runs, against 22.5 s in one of 0.4.0. Writing pending changes to the manifest was 9% of a server's time, so we guessed that the
+window of 96,000 rows was too deep, where 0.4.0 had 40,000. With 39,000 it took 32.8 s against 33.5, so the guess was wrong, and the change of one constant was dropped.
+
+The profiles of the two releases had the same shape, which was no help. Printing the pace each second showed the cause: it fell to its least, 1 MiB a second, every few seconds. A server tells other callers from importers by taking the rows that it has
+turned away from its count of writes. But it took them off in the second in which it turned them away, and the writes ended in the next. The difference swung between -15,000 and +18,000, and anything over 20 meant callers.
+`OtherCallers` now keeps the rows as writes that are still to come (c0c92910).
+
+By itself that took 1.5 million rows from 37.2 s to 33.6, in single runs on three busy cores. 0.4.0 took 27.9 there, under a profiler, so **where processors are short it is still a fifth slower**. Compiling took 24 s of the servers' 81 against 13 of 75, since the first
+import no longer warms the path of single writes. The rest is spread evenly.
+
+`bench/measure doors`, 4 million rows into three servers on a quiet machine of 32 cores, three runs of each in turn. The code before the fix was not run there.
+
+| | Rows a second | The whole command, s | All servers' CPU, s | One loop, s |
+|---|---|---|---|---|
+| New ids, 0.4.0 | 207,000; 229,000; 259,000 | 24.0; 20.7; 18.7 | 104 to 141 | 12.2 to 15.2 |
+| New ids, now | 370,000; 365,000; 381,000 | 13.9; 14.5; 14.3 | 91 to 96 | 7.0 to 7.2 |
+| The same file again, 0.4.0 | 211,000; 231,000; 233,000 | 21.5; 20.2; 19.8 | 141 to 169 | 13.2 to 14.7 |
+| The same file again, now | 268,000; 263,000; 262,000 | 17.3; 17.4; 17.3 | 136 to 140 | 11.6 to 11.8 |
+
+## What is left of a million a second
+
+The same import spends 1.1 s on starting, 0.5 on the sample, 1.7 to 2.2 waiting for the layout, about 9 on the rows, and 0.9 on reading them into memory. We suspected the disk, the window, the pace and the importer's collector, and
+changed each on a quiet machine of 32 cores, with switches that are in no commit. The first run of each of the first three rows came on a machine that had only just started.
+
+| | The rows, s | The first server's loop, s |
+|---|---|---|
+| As it is | 10.4; 9.1; 8.6 | 8.1; 8.0; 7.5 |
+| Batches of 8,000 rows, not 3,000 | 11.4; 9.5; 10.0 | 7.7; 7.5; 7.9 |
+| The parallel collector in the importer, which cut its pauses from 0.4 s to 0.07 | 13.5; 8.9; 9.8 | 8.8; 7.8; 8.6 |
+| No pacing. The series' time limit cut off a third run. | 8.8; 9.2 | 7.7; 7.8 |
+| 64 lanes, not 32 | 9.6; 9.7; 10.5 | 8.6; 8.2; 9.0 |
+| In tmpfs | 8.9; 7.9; 9.2 | 8.6; 7.5; 8.9 |
+| Batches of 12,000, that collector and no pacing | 10.4; 10.7; 11.9 | 7.9; 7.5; 9.0 |
+| That in tmpfs | 10.7; 7.4; 8.6 | 7.3; 6.8; 7.6 |
+
+None is a gain, and none was kept. The loops are the limit: they take 1.8 to 2 µs a row, warming up included, where the target allows 1. Behind them wait two more limits, each just under the target: the importer's one parsing thread, since
+a dry run does 970,000 rows a second, and [the shared disk](#the-roofline) at 880,000.
+
+A loop's profile, on three busy cores with the helper threads of a large machine:
+
+| | Share, roughly |
+|---|---|
+| Reading sockets, frames and messages | 13% |
+| Encoding and sending to peers, and to the log | 13% |
+| Applying, where the loop does it itself or helps | 13% |
+| Handing entries to the helpers, and taking their rows | 6% |
+| Steps: sending, proposing and answering | 12% |
+| Raft's messages | 8% |
+| Ticks | 10% |
+| Beginning inserts | 4% |
+| All else, of which no part has over 3% | 21% |
+
+Removing any one of these gains an eighth at most, which is about the spread between runs. A million a second needs rows that never pass a loop, which is the [staged runs](#staged-runs-or-the-log), and a parser on several threads. Neither is built.

@@ -120,6 +120,20 @@ Copying strings two words at a time took 6.0 to 6.4 µs an answer against 5.8 to
 **A pipeline that alternates `GEOADD` and `GEOPOS`.** Once warm, 500 of each took 2.34 s. The writes alone, one after another, took 2.29, and all writes followed by all reads 0.19. So the only gain
 would be to overlap writes that have a read between them. Only consecutive writes may be seen out of order, so a program may rely on such a read as a barrier. The promise stays.
 
+**Both on a quiet machine of 32 cores**, with `bench/measure doors`, three runs of each release in turn:
+
+| | 0.4.0 | c0c92910 |
+|---|---|---|
+| HTTP, 22 KB an answer and 32 connections: gateway and servers, µs | 123; 123; 120 | 132; 119; 131 |
+| The pipeline's first try, s | 2.67; 2.52; 2.55 | 3.19; 3.06; 3.42 |
+| Its fourth | 1.73; 1.64; 1.33 | 1.89; 1.99; 2.27 |
+
+HTTP has not moved. The same load cost 47 µs in one run with all processes on three saturated cores of another machine, with 500,000 items in place of 4 million. So the work fits within the target, and we take the rest for the sleeps and wake-ups of
+threads that each have a core. That was not profiled.
+
+The pipeline is **a quarter slower than in 0.4.0**, and both were still getting quicker with each try. On three busy cores, in turns, the last twelve of 16 tries had medians of 2.1 s for 0.4.0 and 2.4 now, and 2.4 with G1 in the servers. So the collector is not the cause, and
+we have not found it. Each pair is a write of two commits and two reads, one after another.
+
 ## Slow callers
 
 Every connection charges what it holds to one allowance, and its first 16 KiB are never refused. With a 256 MB heap, 300 callers

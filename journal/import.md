@@ -98,3 +98,8 @@ Only if it is not are its arrays streamed. Every later object is read whole befo
 
 An exact count needs memory for every id. The servers know whether a write replaced something, but not whether that came from this file,
 and a dry run has no servers. So the first million ids are remembered, in 16 MiB; past them the summary counts rows and says so.
+
+## Following our own advice
+
+We ran each conversion that a message advises, with GDAL. The one for a GeoPackage dropped its keys, so the result had no ids, and the one for TopoJSON failed, since that names no system of coordinates. Both now work.
+The id of an ArcGIS feature could be reached only by a path that no message gave, so its `attributes` are now columns. `OBJECTID` is not taken for the id unasked: a file that also has a `uuid` would then have two ids that differ.

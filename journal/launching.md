@@ -40,6 +40,23 @@ The aim was 0.3 s for `meander get`. Medians of nine runs in turns, on two cores
 A third series gave 1,089, 971 and 806 ms for the first three rows, so the aim is **missed** on this machine.
 The cache makes the first command take 6.8 s in place of 3.4. Over half of what is left passes before the command runs, mostly in picocli. Its 171 classes are in Java 5's format, which no cache takes.
 
+On a quiet machine of 32 cores, from a checkout, the medians of three runs in turn were 0.64, 0.62 and 0.69 s, against 0.82, 0.84 and 0.77 for 0.4.0. An export of a layer of 840 items among 4 million took 0.87 to 1.0 s, against 6.0 to 6.6.
+So the aim is missed there too. On three cores of another, busy machine, a `get` took 0.36 to 0.52 s. Its parts were timed separately:
+
+| | ms |
+|---|---|
+| A JVM that does nothing | 38 |
+| Mapping the cache, and linking its 4,000 classes | 90 |
+| picocli | 90 |
+| Reading `cluster.json`, and starting Netty | 48 |
+| Connecting, the map and the read, in code that runs for the first time | 50 |
+| The script, and in a checkout its test for changed sources | Up to 40, and 50 |
+
+The read itself needs under a millisecond. The serial collector, small pages, no verification, a cache at a fixed address and no replay of profiles each stayed within the noise. Halving it would take a command that is no JVM, which was not built.
+
+Those trials did find a cliff. A cache serves only heaps that have the same size of pointers as the one that made it. On a machine of over 75 GB the default heap had long pointers, so any small `-Xmx` lost the cache without a word: 1,241 ms against 488.
+Short commands now have a default heap of 24 GB at most, and took 476 with `-Xmx1g`. A limit of 30 GB was still too high. Asking for short pointers works too, but prints a warning beside a large `-Xmx`.
+
 ## Whose memory limit counts
 
 The script read the limit of its own control group and of the root. It missed a parent's, such as a systemd slice's, and any nested group's under version 1. The JVM heeds those, so a small server there got
