@@ -41,6 +41,9 @@ Now only a peer's answer lets a server beat. With one server dead, in each zone 
 
 The dead server was in the middle zone in all seven.
 
+On real processes, one run each on a busy machine, these healed unaided: zones going dark 4 s apart on 9 and 12 servers, the same with SIGTERM, a dead zone after a loss of power of 12, and two servers or two zones dying 4 s apart.
+With two of nine dying 0.5 s apart, 34% of searches and 51% of writes failed for as long as the other stayed dead. With a zone and one more server, `vouch --all` ended the wait. No answer was wrong.
+
 **Left.** Each outage that heals and did not in 0.4.0 has a twin that loses writes, if enough machines are set back. All four conditions of the limit hold in them, once "away" is read as "away or set back too". 0.4.0 needed that reading as well:
 
 | History | Cluster version 2 | Now |
