@@ -72,3 +72,18 @@ Straight after an import of 3 million items, three servers on 8 cores were sent 
 | **And for 3 s after that, a backlog of reads is no overload** | 441, 1,833, all of them writes |
 
 Loading takes all the cores, and 0.2.0 let its reads wait a second or two. The last row was not timed without the one before. Writes' queues still take this for an overload.
+
+## An import's runs piled up
+
+A check against 0.4.0 found searches failing just after a load. Large checkpoints had come to be left unmerged, up to 128 of them, since a sweep would soon rewrite them anyway. That is free while all ranges fit in memory.
+Here it left 59 runs where 0.4.0 left 13, and a search reads a block of each until the sweep, which began some 20 s later. Now they pile up only while all ranges fit.
+
+The scene is that of `bench/measure cold` with a million items, heaps of 1 GB and 1,000 calls a second. Three servers shared three cores of a busy machine, and the versions ran in turns.
+
+| | Just after loading: failed, of 10,000 | Its p50, ms | Its CPU, µs | A later search, µs | A move, µs |
+|---|---|---|---|---|---|
+| 0.4.0 | 0; 0; 0 | 3.4; 3.3; 3.3 | 1,660; 1,700; 1,700 | 1,420; 1,530; 1,390 | 2,440; 2,490; 2,380 |
+| Before | 1,852; 1,306; 761 | 150; 68; 77 | 3,560; 3,190; 2,990 | 2,040; 1,720; 2,320 | 2,700; 2,320; 2,560 |
+| After | 0; 0; 0 | 7.0; 3.7; 3.1 | 2,040; 1,780; 1,740 | 1,450; 1,360; 1,500 | 2,410; 2,450; 2,480 |
+
+No checked answer was wrong. What the extra merges cost such an import was not timed.

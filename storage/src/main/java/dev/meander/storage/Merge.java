@@ -40,8 +40,10 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
     /**
      * Wherever {@link #WIDTH} neighbours of one level lie above the newest slice, they make one run of the next.
      * Those that are being merged, or have a bad block that still matters, are left alone.
+     *
+     * @param searched whether searches read the runs, and so pay for each that a flood leaves
      */
-    static List<Merge> due(Runs runs, Predicate<Run> merging) {
+    static List<Merge> due(Runs runs, boolean searched, Predicate<Run> merging) {
         List<Merge> due = new ArrayList<>();
         List<Run> list = runs.list();
         int bottom = Sweep.top(runs);
@@ -54,8 +56,9 @@ record Merge(Runs inputs, Span span, List<Span> visible, int level, boolean whol
                     && runs.damageOf(start - 1).isEmpty()) {
                 start--;
             }
-            int width =
-                    level == 0 && isFlood(runs.between(Math.max(start, end - WIDTH / 2), end)) ? FLOOD_WIDTH : WIDTH;
+            int width = level == 0 && !searched && isFlood(runs.between(Math.max(start, end - WIDTH / 2), end))
+                    ? FLOOD_WIDTH
+                    : WIDTH;
             if (end - start >= width && runs.between(start, end).bytes() < MOST_MERGED_BYTES) {
                 due.add(of(runs, start, end, Span.ALL, level + 1));
             }

@@ -275,7 +275,7 @@ final class Store {
                 start(substitute.get());
             }
         }
-        List<Merge> due = Merge.due(runs, this::isBeingMerged);
+        List<Merge> due = Merge.due(runs, largerThanMemory, this::isBeingMerged);
         if (!merging.containsKey(Run.SLICE)) {
             sweep.nextSlice(runs).ifPresent(due::add);
         }

@@ -159,6 +159,25 @@ class FileDiskTest {
         }
     }
 
+    @Test
+    void theRunsOfAnImportDoNotPileUpWhereSearchesReadThem() throws IOException {
+        File runs = dir.resolve("data/runs").toFile();
+        try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
+            for (int round = 0; round < Merge.WIDTH; round++) {
+                Changes changes = new Changes();
+                for (int cell = 0; cell < 130; cell++) {
+                    changes.putRow(new Key(cell, round), new byte[1], new byte[100_000]);
+                }
+                changes.estimateLive(130L * (round + 1), 13_000_000L * (round + 1));
+                changes.setLargerThanMemory(true);
+                driver.checkpoint(changes);
+            }
+
+            assertThat(driver.runUntil(() -> runs.listFiles().length == 1, Duration.ofSeconds(60)))
+                    .isTrue();
+        }
+    }
+
     /** The first so many of 4,000 rows. */
     private static void overwrite(Driver driver, int rows, int round) {
         Changes changes = new Changes();
