@@ -55,6 +55,7 @@ public final class Admission {
     private int refusingTicks;
 
     private boolean catchingUp;
+    private boolean patient;
 
     /** Whether a write has finished since the last tick. */
     private boolean moved;
@@ -80,6 +81,11 @@ public final class Admission {
     /** Says whether a server has failed so lately that the writes which it held up may still be in the queues. */
     public void setCatchingUp(boolean catchingUp) {
         this.catchingUp = catchingUp;
+    }
+
+    /** Says whether its writes are meant to wait as long as they do. It then refuses none, but gains no room to grow later. */
+    public void setPatient(boolean patient) {
+        this.patient = patient;
     }
 
     /** Called every tick. {@code waitedNanos} is the age of the oldest write, or 0 if there is none. */
@@ -175,7 +181,7 @@ public final class Admission {
 
     /** Whether the queue takes one more write, which is then charged to it. */
     public boolean admit() {
-        if (state != State.DRAINING || (catchingUp && !isOverloaded())) {
+        if (state != State.DRAINING || ((catchingUp || patient) && !isOverloaded())) {
             return state != State.STUCK;
         }
         boolean paid = credit >= 1;

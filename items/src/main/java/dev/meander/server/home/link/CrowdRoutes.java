@@ -73,8 +73,12 @@ final class CrowdRoutes {
 
     /** For how long steps for this key may wait before any write is refused, if it is in a crowd. Otherwise 0. */
     long patienceNanos(Key key, long nowNanos) {
-        boolean spreading = nowNanos - movingNanos < SPREADING_NANOS;
-        return restNanos(key) == 0 ? 0 : spreading ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
+        return restNanos(key) == 0 ? 0 : isSpreading(nowNanos) ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
+    }
+
+    /** Whether some crowd is being given more servers, so that its backlog will pass. */
+    boolean isSpreading(long nowNanos) {
+        return nowNanos - movingNanos < SPREADING_NANOS;
     }
 
     long restBeforeCombinerNanos(long restNanos) {

@@ -212,7 +212,9 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         long now = services.loop().nanos();
         long waitedNanos = oldest == Long.MAX_VALUE ? 0 : now - oldest;
-        admission.setCatchingUp(caller.isCatchingUp() || waitedNanos < caller.crowds.patienceNanos(key, now));
+        boolean patient = waitedNanos < caller.crowds.patienceNanos(key, now);
+        admission.setPatient(patient);
+        admission.setCatchingUp(caller.isCatchingUp() || (patient && caller.crowds.isSpreading(now)));
         admission.observe(length, waitedNanos, caller.explainedNanos());
     }
 
