@@ -65,6 +65,13 @@ and so cannot be refused: those were sent again until they were saved, for up to
 
 A write now counts its doubts, and a late refusal as overloaded ends that attempt's (92bc07a8). In three seeds, the worst p99 of a second from the eighth on fell from 8.8, 7.5 and 1.2 s to 1.2, 1.1 and 1.2 s.
 
+## The start of an overload
+
+The same test then failed with no write taken back. The backlog of an overload's first two seconds took until about the fourth to go, which is where the test begins to count. A crowd's longer wait had been passed on to `Admission` as a failure's backlog, which also lets each queue
+double: about 2,400 more writes in all. That now holds only while a crowd is being spread. In three seeds the p99 of the fifth second fell from 3.6, 3.7 and 1.6 s to 1.6, 1.9 and 1.0. The fourth still has 3 s.
+
+`sim/simulate surge 1 24 32000 360 14 two-cores` gave the same figures with and without the change in seconds 17 to 26, around the crowd's height. Both refused some hundreds of writes there. It was not tried on real machines.
+
 ## Left
 
 - A prompt queue takes any burst that fits in `writes.max-pending`. Twenty loaders on a very slow range can still have more admitted than it finishes within their timeout.
