@@ -160,3 +160,5 @@ So the servers now run two to a machine of four cores and 16 GB. Each still has 
 
 **On 400, with 2 billion items:** was the cluster too slow, or too cold? The load rises in steps that are each held, and then questions 5 and 6 are asked again. One machine cannot answer that, and the simulator
 [did not reproduce](packets.md) the packets of the first run.
+
+**On 24 machines of three cores,** as in the study of 0.4.0, and last: what do the stadium and a restart of all cost on the finished code? The last changes to both have run only on one machine and in the simulator.

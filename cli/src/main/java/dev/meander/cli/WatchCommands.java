@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +32,7 @@ final class WatchCommands {
         private long limit = Long.MAX_VALUE;
 
         private long printed;
+        Set<String> numericIds = Set.of();
 
         abstract Watch watch() throws IOException;
 
@@ -62,7 +64,7 @@ final class WatchCommands {
         /** False once it has had enough. */
         private boolean print(WatchPage page) {
             Bytes lines = new Bytes();
-            EventsJson encoder = new EventsJson(lines, true);
+            EventsJson encoder = new EventsJson(lines, true, numericIds);
             for (WatchEvent event : page.events()) {
                 if (json) {
                     encoder.add(event);
@@ -123,7 +125,9 @@ final class WatchCommands {
 
         @Override
         Watch watch() throws IOException {
-            return Watch.of(GeoJson.fences(read(file)), layers);
+            GeoJson.Features features = GeoJson.fences(read(file));
+            numericIds = features.numericIds();
+            return Watch.of(features.fences(), layers);
         }
     }
 }

@@ -3,12 +3,17 @@ package dev.meander.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.Fences;
+import dev.meander.client.Watch;
+import dev.meander.client.WatchEvent;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -83,6 +88,24 @@ class WatchesOverHttpTest {
             assertThat(events.next()).startsWith("leave").endsWith("'op':'put','fence':7}");
             assertThat(events.next()).startsWith("leave").endsWith("'op':'delete','fence':'sqé'}");
         }
+    }
+
+    @Test
+    void aCursorOfFencesGoesOnInJava() {
+        String circle = "{'id':'dock'," + POINT + ",'properties':{'radius_m':50}}";
+        String cursor;
+        try (Events events = new Events(http, "POST", "/v1/fences?layer=crossing", collection(circle), "")) {
+            assertThat(events.next()).isEqualTo("ready {}");
+            cursor = events.id;
+        }
+        put("crossing", "{'lat':1,'lon':2}");
+
+        Fences fences = Fences.builder().circle("dock", 1, 2, 50).build();
+        List<WatchEvent> events = new ArrayList<>();
+        rig.client.watch(Watch.of(fences, List.of("crossing")).after(cursor), page -> !events.addAll(page.events()));
+
+        assertThat(events.getFirst().type()).isEqualTo(WatchEvent.Type.ENTER);
+        assertThat(events.getFirst().fence()).isEqualTo("dock");
     }
 
     @Test

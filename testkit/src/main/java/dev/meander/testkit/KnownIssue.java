@@ -1,6 +1,6 @@
 package dev.meander.testkit;
 
-/** Marks a test as expected to fail, because it shows one of the README's known issues. */
+/** Marks a test as expected to fail, because it shows one of the issues in docs/known-issues.md. */
 public final class KnownIssue {
     /** Asserts what is promised. */
     @FunctionalInterface
@@ -24,6 +24,6 @@ public final class KnownIssue {
             throw new AssertionError("Expected to fail with \"" + symptom + "\", but failed in another way", failure);
         }
         throw new AssertionError("The known issue \"" + symptom
-                + "\" is gone. Make this an ordinary test, and take the issue out of the README.");
+                + "\" is gone. Make this an ordinary test, and take it out of the known issues.");
     }
 }

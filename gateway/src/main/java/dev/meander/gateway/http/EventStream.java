@@ -11,6 +11,7 @@ import dev.meander.gateway.json.Json;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a watch as server-sent events, as fast as the caller reads them. The head waits for the first, so that an early failure gets its status. */
@@ -20,18 +21,20 @@ final class EventStream {
     private final Exchange exchange;
     private final Pages<WatchPage> pages;
     private final boolean values;
+    private final Set<String> numericIds;
     private boolean asking;
     private boolean begun;
     private boolean ended;
 
-    private EventStream(Exchange exchange, Pages<WatchPage> pages, boolean values) {
+    private EventStream(Exchange exchange, Pages<WatchPage> pages, boolean values, Set<String> numericIds) {
         this.exchange = exchange;
         this.pages = pages;
         this.values = values;
+        this.numericIds = numericIds;
     }
 
-    static void send(Exchange exchange, Watch watch, boolean values) {
-        new EventStream(exchange, exchange.client().watch(watch), values).proceed();
+    static void send(Exchange exchange, Watch watch, boolean values, Set<String> numericIds) {
+        new EventStream(exchange, exchange.client().watch(watch), values, numericIds).proceed();
     }
 
     private void proceed() {
@@ -70,7 +73,7 @@ final class EventStream {
 
     private void write(WatchPage page) {
         Bytes text = exchange.worker().scratch();
-        EventsJson json = new EventsJson(text, values);
+        EventsJson json = new EventsJson(text, values, numericIds);
         for (WatchEvent event : page.events()) {
             text.add("id: ")
                     .add(event.cursor())

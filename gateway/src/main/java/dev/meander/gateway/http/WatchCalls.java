@@ -4,7 +4,8 @@ import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.gateway.json.GeoJson;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Watches and fences. */
 final class WatchCalls {
@@ -24,27 +25,28 @@ final class WatchCalls {
     static void fences(Exchange exchange) {
         Target target = exchange.target();
         List<String> layers = target.all("layer");
-        Consumer<Watch> send = sender(exchange, target.flag("values", true));
+        BiConsumer<Watch, Set<String>> send = sender(exchange, target.flag("values", true));
         byte[] body = exchange.takeBody();
         exchange.reserve(GeoJson.memoryOf(body));
         exchange.compute(
                 exchange.worker().fences(),
                 () -> GeoJson.fences(body),
-                fences -> send.accept(Watch.of(fences, layers)));
+                features -> send.accept(Watch.of(features.fences(), layers), features.numericIds()));
     }
 
     private static void watch(Exchange exchange, Search area) {
         Search search = SearchCalls.matching(exchange.target(), area);
         boolean values = exchange.target().flag("values", true);
-        sender(exchange, values).accept(Watch.of(values ? search : search.withoutValues()));
+        sender(exchange, values).accept(Watch.of(values ? search : search.withoutValues()), Set.of());
     }
 
     /** Reads the last of the parameters. A browser that resumes sends its first URL again, so the header comes first. */
-    private static Consumer<Watch> sender(Exchange exchange, boolean values) {
+    private static BiConsumer<Watch, Set<String>> sender(Exchange exchange, boolean values) {
         String first = exchange.target().optional("cursor");
         String last = exchange.headers().get("last-event-id", "");
         String cursor = last.isEmpty() ? first : last;
         exchange.target().refuseOthers();
-        return watch -> EventStream.send(exchange, cursor == null ? watch : watch.after(cursor), values);
+        return (watch, numericIds) ->
+                EventStream.send(exchange, cursor == null ? watch : watch.after(cursor), values, numericIds);
     }
 }

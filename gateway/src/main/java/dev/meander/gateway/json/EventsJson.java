@@ -3,14 +3,18 @@ package dev.meander.gateway.json;
 import dev.meander.client.Item;
 import dev.meander.client.WatchEvent;
 import dev.meander.gateway.common.Bytes;
+import java.util.Set;
 
-/** Encodes the events of a watch. The id of a fence must be JSON already, as {@link GeoJson#fences} makes it. */
+/** Encodes the events of a watch. */
 public final class EventsJson {
     private final Bytes out;
     private final ItemsJson items;
+    private final Set<String> numericIds;
 
-    public EventsJson(Bytes out, boolean values) {
+    /** The ids of fences that are among {@code numericIds} are written as numbers. */
+    public EventsJson(Bytes out, boolean values, Set<String> numericIds) {
         this.out = out;
+        this.numericIds = numericIds;
         this.items = new ItemsJson(new ItemsJson.Style(false, values, true), out);
     }
 
@@ -38,8 +42,11 @@ public final class EventsJson {
         } else {
             out.add('{');
         }
-        if (event.fence() != null) {
-            out.add(",\"fence\":").add(event.fence());
+        String fence = event.fence();
+        if (fence != null && numericIds.contains(fence)) {
+            out.add(",\"fence\":").add(fence);
+        } else if (fence != null) {
+            Strings.add(out.add(",\"fence\":"), fence);
         }
         out.add('}');
     }

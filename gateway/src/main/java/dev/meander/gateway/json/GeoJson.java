@@ -1,18 +1,17 @@
 package dev.meander.gateway.json;
 
 import static dev.meander.gateway.common.Errors.invalid;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Fences;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
-import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Errors;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,16 +49,22 @@ public final class GeoJson {
                 * IntStream.range(0, body.length).filter(at -> body[at] == '[').count();
     }
 
-    /** Each fence's id is that of its feature, as JSON, so that a number stays one. Throws like {@link #polygon}. */
-    public static Fences fences(byte[] body) {
-        return WriteFields.parse(body, json -> {
+    /** Each fence's id is that of its feature. Those among {@code numericIds} were numbers, and are answered as such. */
+    public record Features(Fences fences, Set<String> numericIds) {}
+
+    private record Id(String text, boolean numeric) {}
+
+    /** Throws like {@link #polygon}. */
+    public static Features fences(byte[] body) {
+        Set<String> numericIds = new HashSet<>();
+        Fences all = WriteFields.parse(body, json -> {
                     Fences.Builder fences = Fences.builder();
                     boolean collection = false;
                     for (String name = json.isExpectedStartObjectToken() ? json.nextName() : null;
                             name != null;
                             name = json.nextName()) {
                         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
-                            addFences(json, fences);
+                            addFences(json, fences, numericIds);
                         }
                         collection |= name.equals("type") && json.getString().equals("FeatureCollection");
                         json.skipChildren();
@@ -70,23 +75,27 @@ public final class GeoJson {
                     return fences;
                 })
                 .build();
+        return new Features(all, numericIds);
     }
 
     /** One feature at a time, since all of them as maps would take many times the memory. */
-    private static void addFences(JsonParser json, Fences.Builder fences) {
+    private static void addFences(JsonParser json, Fences.Builder fences, Set<String> numericIds) {
         for (int number = 1; json.nextToken() != JsonToken.END_ARRAY; number++) {
             try {
                 GeoJson reader = new GeoJson();
-                reader.addFence(reader.value(json), fences);
+                reader.addFence(reader.value(json), fences, numericIds);
             } catch (MeanderException e) {
                 throw new MeanderException(e.code(), "feature " + number + ": " + e.getMessage());
             }
         }
     }
 
-    private void addFence(Object value, Fences.Builder fences) {
-        if (!(value instanceof Map<?, ?> feature && feature.get("id") instanceof String id)) {
+    private void addFence(Object value, Fences.Builder fences, Set<String> numericIds) {
+        if (!(value instanceof Map<?, ?> feature && feature.get("id") instanceof Id(String id, boolean numeric))) {
             throw invalid("a fence is a Feature with an id, which is a text or a number");
+        }
+        if (numeric) {
+            numericIds.add(id);
         }
         if (!(feature.get("geometry") instanceof Map<?, ?> shape && "Point".equals(shape.get("type")))) {
             add(feature.get("geometry"));
@@ -101,13 +110,11 @@ public final class GeoJson {
     }
 
     /** Null unless it is a text or a number. */
-    private static @Nullable String idOf(JsonParser json) {
-        if (json.currentToken() == JsonToken.VALUE_STRING) {
-            Bytes quoted = new Bytes(json.getStringLength());
-            Strings.add(quoted, json.getString());
-            return new String(quoted.take(), UTF_8);
-        }
-        return json.skipChildren().currentToken().isNumeric() ? json.getString() : null;
+    private static @Nullable Id idOf(JsonParser json) {
+        JsonToken token = json.skipChildren().currentToken();
+        return token == JsonToken.VALUE_STRING || token.isNumeric()
+                ? new Id(json.getString(), token.isNumeric())
+                : null;
     }
 
     private Map<String, @Nullable Object> members(JsonParser json, Set<String> wanted) {
