@@ -55,7 +55,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The change feed](change-feed.md) | A cursor is one time of the causal clock, and the history is a capped file on each server that no split or move copies. |
 | [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
 | [Backlogs](backlogs.md) | Costs that grew when a server was behind. No gain in goodput was shown. |
-| [Thin load](thin-load.md) | Sockets, wake-ups and syncs leave a floor of about 307 µs an operation. |
+| [Thin load](thin-load.md) | Sockets, wake-ups, syncs and the data itself put the roofline at 340 µs an operation, above the aim of 300. Naps of the loop save a seventh, and double a write's wait. |
+| [CPU at half load](mid-load-cpu.md) | Smaller batches of reads, helpers and the collector add half to 0.4.0's CPU. Every option only traded that for latency. |
 | [Adding to a field](adds.md) | A retried add is told its own sum. |
 
 ## Overload and failing servers
@@ -83,6 +84,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 | [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Fair shares among a gateway's callers were measured, and not built. |
+| [Generated clients](generated-clients.md) | Why a field has no type in `openapi.json`: three schemas against four generated clients. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 | [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |
 | [Watches and fences](watches.md) | Events come from the history, with no table of members. |
@@ -148,6 +150,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Crowds at scale](crowds-at-scale.md) | A crowd among 400 simulated servers, and on small machines. |
 | [A crowd on two cores](crowds-on-two-cores.md) | Tiny pieces of a crowd were spread for nothing. Leaving them put takes a modelled crowd from 21 servers to 12. |
 | [Many late servers](stragglers.md) | Up to 300 of 400 servers had stepped aside at once. Now one server of a range may, and none while a quarter of its peers are late. |
+| [Settling after an overload](settling.md) | Pair reports went to all servers after one late second. With that mended, gossip is the largest cost. |
 | [The brief at its full size](full-size-run.md) | 24 full machines serve through faults. 400 held 2 billion items, and did not carry the peak from a cold start. |
 
 ## Running a cluster

@@ -142,7 +142,7 @@ The floor ran next, on the same machines at the same rate, for 15 s. The typical
 
 Two wrong signals also showed. `status` said throughout that the loss of one zone would stop the control range, whose five replicas were two, two and one to a zone. And it twice said "not fully serving" during the import, while ranges split.
 
-### What to try next
+### What we planned next
 
 1. Count a client's packets among 400 servers, in the simulator, in calm and when servers are slow. `ScaleTest` counts messages, which hides the packets that they share among 24.
 2. Bound how many servers may step aside at once. When a large part of the cluster is late, none is a straggler, and moving leads only adds work.
@@ -160,5 +160,69 @@ So the servers now run two to a machine of four cores and 16 GB. Each still has 
 
 **On 400, with 2 billion items:** was the cluster too slow, or too cold? The load rises in steps that are each held, and then questions 5 and 6 are asked again. One machine cannot answer that, and the simulator
 [did not reproduce](packets.md) the packets of the first run.
+
+### The rehearsal
+
+Twelve machines of four cores ran ef26267c, and three of six cores sent the load. The hosts took 11% of the servers' time and 20% of the load's. No checked answer was wrong.
+
+| | Failed | Query p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|
+| Calm | 0 | 8.8 / 44 | 45 / 228 |
+| A machine loses power | 143 | 8.7 / 105 | 52 / 963 |
+| A zone is cut off, while that machine's servers still load | 5,380 | 9.6 / 3,228 | 89 / time-out |
+| A zone restarts | 0 | 6.4 / 29 | 45 / 184 |
+| The stadium builds | 126, all writes | 8.4 / 174 | 241 / 2,998 |
+| It stands | 0 | 6.0 / 29 | 176 / 430 |
+
+The stadium failed 126 calls where it had failed 18,020, and a search of 1 km asked 12 servers at p99 where it had asked 21. The machines differ too, so that is not the gain of one change. The cut came too soon after the loss of power:
+the third replica of most failing ranges was itself a straggler, so a server that was still loading had to serve alone. The floor's p99 was 600 ms, measured just after the servers were killed. So the large run measures it first, and leaves more time between faults.
+
+The machines were 62% busy in calm, so the large run has five cores to a machine, not four.
+
+**The "three times the segments" of the first run was a wrong measure.** The kernel's count includes the tunnel's own traffic: a loader showed 41,000 segments a second while its interface sent 400 packets.
+
+### The import
+
+It took 838 s, with nobody helping the slow loaders. 132 ranges split and 30 merged, against 3,100 and 2,100. The loaders kept within a factor of two of each other. But machines were only 20 to 30% busy, and each server took about a third of the rows a second that it takes among 24.
+Our guess is that every loader waits for the pace of the servers whose hosts take half of their time. We did not test it.
+
+### 54 load machines were too few
+
+The first load was even up to 285,000 a second. At the peak, query p50 was 5 to 100 ms from one load machine to the next, and seven of them failed thousands of calls. The servers' machines were half idle, and connected to each other in 2.4 ms.
+But each load machine sent 21,700 packets a second, and its tunnel was saturated: its links' round trips were 22 ms. Among 24 servers a call takes 2.0 packets, and among 400 it takes 3.1 to 3.4, since neither calls nor acknowledgements share any.
+The rehearsal had shown the tunnel's processor time level off at the same 0.6 cores, and we had missed that.
+
+We stopped that run after about 220 s, with the loss of power behind it, and doubled the load machines. That took the cluster over 256 machines after all, but under load no link is silent for long.
+
+#### A client that is late gets dearer
+
+The failing load machines used 2.2 to 2.7 cores in the JVM, where the others used 0.9. Six seconds of profile from two of them agree:
+
+| Where a client's threads were | Share of samples |
+|---|---|
+| `Alarms.ring`, and the waiting reads that it resumes | 36% |
+| Hearing witnesses | 16 to 23% |
+| `Calls.failLate`, and closing connections | 14 to 19% |
+
+A sound client had a tenth as many samples, spread flat. So lateness makes work that makes more lateness. One of the two had lost only 4% to its host, and another came back by itself. This is not mended.
+
+### The run
+
+[Performance](../docs/performance.md#400-servers-with-2-billion-items) has the figures. **Warm servers carry the peak,** and the collapse did not come back. This run does not show that a cold start into the peak is cured, since we avoided one.
+
+- Four load machines had 56,000 of the 62,525 failures. We chose those four afterwards, by their failures. Three lost 47 to 52% of some minutes to their hosts. The fourth failed mostly above the peak.
+- The cut failed calls on every load machine for about ten seconds, and the zone's restart for about fifteen. Most of the named ranges were said to have no majority, and a few servers were named again and again. We did not trace those.
+- The restarted servers were ready after 39 s at the median, and 99 s at most.
+- The stadium, which had been the hardest case, failed 32 calls. Its searches had a p99 of 91 ms, against 72 for all.
+- Repair took about 70 s for two servers' replicas, after the 30 s that it waits.
+- The floor ran on the first 54 load machines, at twice the rate for each, and beside servers that had just started. Its p99 of 30 ms may be too high, which would flatter us. The first attempt's was 15.
+
+The machines were held for 40 minutes, at 890 core-hours. A tenth of the data would have saved about 250 of them, and enough load machines from the start about 150.
+
+### What to try next
+
+1. Make a late call cost a client no more than a prompt one.
+2. Trace the ten seconds after a zone's cut, starting with a range whose other two servers include a starved one.
+3. Send fewer packets for a call: the witness's ping and the bare acknowledgements are two of its three.
 
 **On 24 machines of three cores,** as in the study of 0.4.0, and last: what do the stadium and a restart of all cost on the finished code? The last changes to both have run only on one machine and in the simulator.

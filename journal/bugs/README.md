@@ -20,6 +20,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
 - [A feed goes on past a restore of all disks](a-feed-goes-on-past-restored-disks.md)
+- [A cursor of fences did not pass between HTTP and Java](a-fence-cursor-held-in-one-door-only.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
@@ -83,6 +84,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
+- [An older copy lent for a bad block, though a newer one was at hand](an-older-copy-lent-for-a-bad-block.md)
 - [A report that was no longer renewed seemed outlived](an-unrenewed-report-seemed-outlived.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
