@@ -450,3 +450,72 @@ Promises 1, 2, 3 and 5 held, over 365,586 saved writes and 108,870 traced search
 
 Promise 4 was violated 33 times, by writes that ended 1.0 to 1.35 s after their timeout. All of them ended in the run's 16th second, before any fault, and in the 13th only four calls of any kind had ended. After the 49th second none of the calls
 that timed out was 0.4 s late. We take that for eight cold JVMs on three cores, but did not measure how long the client's threads waited for a core. The rule was left as it is.
+
+## The release of 0.5.0
+
+A model that wrote none of the code listed the promises from the documents, and checked them with a recorder of its own, which is not in the repository. It uses only the public calls.
+
+### The recorder
+
+Twelve servers in three zones and a gateway run with TLS, each server in its own network namespace. Ranges split at 400 items, 12,000 items move, and a stadium fills about every 20 s. Calls go through Java, HTTP and Redis.
+For three minutes faults come two at a time: kills, stops, pauses, links cut one way or both, a zone killed or cut off, a killed or paused gateway, and drains. A wiped disk, two paused zones and a kill of all come alone.
+
+Each item has one writer, so its states are in order, and a read is judged against the states that were possible while it ran.
+
+| Promise | Rule |
+|---|---|
+| Saved, exact, moves | Every search, page, count, get and export. At the end a search, a get of every name and the layers' counts must agree. |
+| No majority | From 5 s into the pause of two zones, each probe fails as `unavailable`. |
+| Local | `explain` names only holders of the covering. This is judged only after the faults. |
+| Feed, watches, fences | An item's events must match its writes in order, and leave out none that is owed. Chains are left at any event, and resumed through Java or HTTP. A consumer's copy is judged as a search once it has caught up. One cursor must give one order. |
+| Grids and tiles | A grid's cells and sum, and a tile's sum, lie between what had to be there and what may have been. One layer only moves, so its sum has one right answer. |
+| Filters | Random CQL2 of depth 3, with SQL's three values, on searches, counts, grids and watches |
+| Many reads, listings, a 409's item | As the single calls |
+| Adds and upserts | Contended adds get sums of their own, in the order of time. No older report wins. |
+| Grants | A token never does a forbidden call, nor any call after a revocation that names no silent server. |
+
+It also spoils copies of its own record: items lost, doubled or stale, counts off by one, events lost, repeated, swapped or altered, and a token that is too strong. It caught every such error in every run.
+
+| Seed | Commit | Cores | Writes saved | Reads judged | Events judged | Splits, merges, replica moves | Planted errors | Result |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 213f73f4 | 5, overloaded | 1,985 | 1,900 | 16,611 | | 43 | Fence cursors; and no health within 120 s of the kill of all |
+| 2 | a58c016e | 5, shared | 18,546 | 21,800 | 66,358 | 75, 11, 422 | 341 | Fence cursors |
+| 3 | 085ac39f | 5, shared | 30,271 | 35,600 | 95,450 | 83, 16, 614 | 616 | Fence cursors |
+| 4 | 6728f779 | 5, shared | 32,931 | 38,000 | 114,489 | 82, 13, 608 | 670 | One violation, the recorder's own |
+| 500 | 6728f779 | 8 | 45,730 | 49,600 | 155,795 | 88, 17, 553 | 1,242 | Held |
+| 600 | 6728f779 | 8 | 44,222 | 47,200 | 143,539 | 95, 22, 669 | 1,144 | Held |
+
+No run lost a write or gave a wrong answer. The load is light, at about 200 saved writes a second. The recorder does not judge which calls fail while a majority runs, nor how late items expire.
+
+**A cursor of fences did not pass between Java and HTTP.** It was refused as `invalid`, since the gateway kept an id in its JSON quotes, and ids are hashed into the cursor. 8855c593 fixes it.
+
+Seed 1 shared its cores with three other clusters, at a load of over 100. Its last audit was right once the load had stopped. In seed 4 the recorder compared a drop's version in Java with that over HTTP, which gives none. It no longer does.
+
+### The final commit
+
+6728f779 ran once, on 20 cores of a 32-core machine, in three lanes side by side. That took 753 s.
+
+| Part | Result |
+|---|---|
+| The recorder, seed 500 | Held |
+| `meander check`, with all 35 faults divided between seeds 501 and 502 | All seven promises held, over 355,995 saved writes and 126,036 searches. |
+| Six servers of 0.4.0 rolled and upgraded, under judged load through the Java client and gateway of 0.4.0 | None of 48,498 calls failed after a warm-up of 15 s, and no answer was wrong. |
+| Three servers each of 40a14a3, 7a99ea3 and 028eaccd, killed with 221 to 281 writes in doubt | Export, search, gets and counts agreed with the record, also after `upgrade` and another kill. |
+| Backups of the last two | Restored exactly |
+
+A trial of `meander check` on 085ac39f, on five busy cores, violated promise 4 once: after `fading-power`, ground was not shown to serve within 30 s. The servers took 11 s to be ready, and the check's `vouch` about 10 s.
+It then ran out of time in its probes, which go one after another and all succeeded. No call failed in the last 12 s. The rule was left as it is. The other 17 faults held on 5af26644.
+
+### The scripts of earlier bugs
+
+85 scripts, which are kept outside the repository, each reproduce a bug of an earlier release on real processes. On 213f73f4, three at a time on five busy cores, 75 exited with 0. They were not run on the final commit.
+
+**Four of those 75 showed nothing**, because the new release refused their first step. They were adapted, along with seven that failed for a like reason, and run on 085ac39f.
+
+| Scripts | Why they failed or showed nothing | Afterwards |
+|---|---|---|
+| Four that send their own frames | They speak version 1 of the client protocol. | Held |
+| Five that run `recover --accept-loss` | They give no `--plan`. | Three held, though in one `recover` reached no server. One is told to use `--salvage` for its snapshots without a barrier. One loses the writes of two servers that are given up while only cut off. The fault model leaves out both cases. |
+| A deep page | It used another search's cursor. | Held |
+| An interrupted restore | It read the progress from a count, which now fails until the restore is complete. | Held |
+| Two with full disks, and fading power | Calls were refused as overloaded or timed out, most likely for lack of cores. | Each held in a second run, unchanged, with less beside it. |
