@@ -55,6 +55,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A recorder was an old copy too](a-recorder-was-an-old-copy-too.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
+- [A change of leader left an import's batch in doubt](a-repeated-insert-stayed-in-doubt.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
 - [A partner's restart ended its pair without proof](a-restart-ended-a-pair.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)

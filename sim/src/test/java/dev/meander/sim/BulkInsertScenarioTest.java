@@ -29,8 +29,10 @@ import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.wire.Failure;
 import dev.meander.wire.InsertRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -127,6 +129,27 @@ class BulkInsertScenarioTest {
         stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
         assertThat(outcomes).allMatch(outcome -> outcome.saved() && !outcome.existed());
         assertThat(stage.cluster.total("writes")).isEqualTo(40);
+        stage.finish();
+    }
+
+    @Test
+    void anInsertInDoubtWhoseItemsExistEndsAsOrdinaryWrites() {
+        Stage stage = new Stage(1, 3, Map.of());
+        List<Outcome> first = load(stage, 40);
+        stage.cluster.await("the first outcomes", 10, () -> !first.isEmpty());
+        Set<Long> doubted = new HashSet<>();
+        stage.cluster.network.setCensor(message -> message.getFailure().getCode() == Failure.Code.STALE_STAMP
+                        && doubted.isEmpty()
+                        && doubted.add(message.getCall())
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "not led here"))
+                        .build()
+                : message);
+        List<Outcome> outcomes = load(stage, 40);
+        stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
+
+        assertThat(doubted).hasSize(1);
+        assertThat(outcomes).allMatch(outcome -> outcome.saved() && outcome.existed());
         stage.finish();
     }
 

@@ -99,8 +99,8 @@ final class Insert {
             return;
         }
         Key key = items.get(next).write.name.homeKey();
-        Message message =
-                Message.newBuilder().setInsert(request.setHome(Wire.of(key))).build();
+        request.setHome(Wire.of(key)).setRepeat(mayHaveTakenEffect());
+        Message message = Message.newBuilder().setInsert(request).build();
         Locate call = new Locate(scope, key, message, reply -> {
             if (reply.hasInsertReply()) {
                 take(reply.getInsertReply());

@@ -87,6 +87,9 @@ public final class Locate extends Operation {
         asked = peer;
         if (route != null && peer != null) {
             Message.Builder message = request.toBuilder();
+            if (request.hasInsert() && mayHaveTakenEffect()) {
+                message.getInsertBuilder().setRepeat(true);
+            }
             // An insert may wait out an election and a lease.
             long timeout = request.hasInsert()
                     ? cluster.map.failover().stallNanos()

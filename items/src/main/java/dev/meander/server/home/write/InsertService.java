@@ -163,7 +163,7 @@ public final class InsertService {
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));
         } else if (mayBeUndone(items.request, leader)
-                || leader.state().wouldSkip(items.request.getId(), items.sample())) {
+                || (!items.request.getRepeat() && leader.state().wouldSkip(items.request.getId(), items.sample()))) {
             // It is not logged. It has waited for its turn, which paces the single writes that follow.
             callers.expectWrites(items.size());
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));
