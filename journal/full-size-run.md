@@ -225,4 +225,16 @@ The machines were held for 40 minutes, at 890 core-hours. A tenth of the data wo
 2. Trace the ten seconds after a zone's cut, starting with a range whose other two servers include a starved one.
 3. Send fewer packets for a call: the witness's ping and the bare acknowledgements are two of its three.
 
-**On 24 machines of three cores,** as in the study of 0.4.0, and last: what do the stadium and a restart of all cost on the finished code? The last changes to both have run only on one machine and in the simulator.
+## The last 24 machines
+
+The question, written before the run: on machines of three cores, as in the study of 0.4.0, what do the stadium and a restart of all cost on the finished code? The last changes to both had run only on one machine and in the simulator.
+
+[Performance](../docs/performance.md#24-servers-with-120-million-items) has the figures of this one run, which cost 34 core-hours.
+
+- **The stadium settles.** No search failed, and the crowd stayed on few servers. 1,692 writes failed while it built up, against 18,020 calls on the third 24 machines.
+- **A restart of all is no quicker than on 0.4.0.** Servers were ready 37 to 82 s after their start. On one large machine, servers with the same data and as many cores stop failing calls after 18 to 21 s, in half the time of 0.4.0.
+  Here the tunnel takes its share of the three cores, which the third run found saturated. [Restarts](restarts.md) has the profiles of such a start, and its floor.
+- **Calm was worse than in the earlier runs,** with a query p99 of 52 ms against 20. The floor's was twice as high too, and one load machine was slow. A later phase with three times the share of writes had 33 ms.
+  So the ratios to calm flatter the stadium and the zone's restart: against 33 ms they are 2.4 and 3.2.
+- The zone's restart failed 407 calls, where the earlier runs on 24 machines failed none. We did not trace them.
+- No process was over 5.9 GB.
