@@ -209,6 +209,21 @@ class FeedScenarioTest {
     }
 
     @Test
+    void suchACursorAlsoExpiresOnServersThatHaveNeverRecorded() {
+        Stage stage = new Stage(19, 6, Map.of("history.retention-ms", "5000"));
+        Follower absent = follow(stage, false);
+        for (int i = 0; i < 2; i++) {
+            stage.world.runFor(6 * SECONDS);
+            stage.put(bike(0), PARIS);
+        }
+        stage.moveAway(IN_PARIS);
+        assertThat(recordedLayers(stage)).containsOnly(0L);
+
+        assertThat(absent.catchUp()).hasMessageContaining("the cursor has expired");
+        assertThat(absent.given().changes).isEmpty();
+    }
+
+    @Test
     void theOldestChangesGoWhenTheCapIsReached() {
         Stage stage = twoCities(5, 3, Map.of("history.mb", "1"));
         Follower slow = follow(stage, false);

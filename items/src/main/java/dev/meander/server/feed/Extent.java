@@ -119,14 +119,11 @@ final class Extent {
         if (!replica.mayAnswer(services.loop().nanos())) {
             return 0;
         }
-        long closed = leader.history.closedTime(replicas.ceilings);
         if (leader.history.read(layers)) {
-            return closed;
+            return leader.history.closedTime(replicas.ceilings);
         }
-        if (!isFirst()) {
-            // A leader that has been deposed may not know that the layers were started.
-            reply.setUnrecorded(reply.getUnrecorded() || closed > request.getAfter());
-        } else if (leader.obstacle() == null && leader.history.start(layers)) {
+        // For an old cursor too, which then meets the break. Servers that record nothing can close no time.
+        if (leader.obstacle() == null && leader.history.start(layers)) {
             Command empty = Command.newBuilder()
                     .setSteps(StepRequest.getDefaultInstance())
                     .build();

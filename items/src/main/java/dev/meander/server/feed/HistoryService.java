@@ -135,7 +135,7 @@ public final class HistoryService {
             }
             Extent extent = new Extent(services, replicas, request);
             long waited = services.loop().nanos() - caller.arrivedNanos();
-            if (extent.isEarly() && !extent.reply.getUnrecorded() && waited < PATIENCE_NANOS) {
+            if (extent.isEarly() && waited < PATIENCE_NANOS) {
                 long ahead =
                         request.getAtLeast() - services.calls().causalClock().now();
                 services.loop()

@@ -84,8 +84,6 @@ final class Interval {
             scope.fail(FeedCursor.expired("the cluster has been restored or recovered since"));
         } else if (reply.getEpoch() > position.getEpoch()) {
             scope.fail(FeedCursor.expired("a range has been recovered since"));
-        } else if (reply.getUnrecorded()) {
-            scope.fail(FeedCursor.expired("no feed has read its layers for longer than the history is kept"));
         }
         position.setTimeline(Math.max(position.getTimeline(), reply.getTimeline()));
         through = Math.min(through, reply.getThrough());
