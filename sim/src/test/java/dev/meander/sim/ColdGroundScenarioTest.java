@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,23 @@ class ColdGroundScenarioTest {
         assertThat(ids(page)).isEqualTo(expected);
         // Reading all that is nearer takes some 700.
         assertThat(count("block_reads") - reads).isLessThan(250);
+    }
+
+    @Test
+    void anAnswerThatTheDiskCutsIntoPartsHasTheTimeoutForEach() {
+        Duration timeout = Duration.ofMillis(30);
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(timeout));
+        stage.world.runFor(SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 10 * MILLIS);
+        long began = stage.world.now();
+
+        Area.Circle middle = new Area.Circle(stage.town.whole().centre(), 500);
+        Result result = hasty.readNow(new Question(Kind.SEARCH, middle, List.of(), null, 0, false, false));
+
+        assertThat(result.error()).isNull();
+        assertThat(result.hits()).isNotEmpty();
+        assertThat(stage.world.now() - began).isGreaterThan(timeout.toNanos());
+        var _ = stage.cluster.history.check();
     }
 
     private static List<String> ids(List<Hit> hits) {

@@ -292,7 +292,7 @@ class Query extends GroundRead<Piece> {
         if (reply.hasReadUpTo()) {
             ground.readUpTo(reply.getReadUpTo());
         }
-        progressed(paging || reply.getPageFull());
+        progressed(paging || reply.getPageFull() || metColdGround);
         if (reply.getNotesCount() > 0 && !(first && ground.isEmpty())) {
             if (chase == null) {
                 chase = new Chase(scope, trace, search, results, window);
