@@ -109,3 +109,29 @@ only where the node is no reader of the left range, and needs its script.
 ## The largest runs
 
 100,160 seeds on 91395f0 showed no wrong answer and no lost write, and six writes that should have been saved. On 3787eaf, 12,000 seeds from 77,000,000 passed, and all 32 mutations were caught.
+
+## Two seeds in which the checks asked for more than the docs
+
+Both fail on 6728f779 and have `memory.mb=1`. Neither is a lost write or a wrong answer.
+
+| Seed | What happened | The check now allows |
+|---|---|---|
+| 7311243 | Amid about 80 orders a second to split or hand over, with syncs of 19 ms, a drop began its round of `ERASE` nine times in 7 s, from three servers. A write was refused once it had run for 8 s. | "Until its drop has ended", if a drop of that layer has run for 8 s, less 5% for clocks, and still ran in the write's last half second |
+| 7310626 | After the faults, a watch's first search took about 100 ms a reply, and outlasted a retention of 1,993 ms. | A watch that has never been ready may fail as outlasted, if the same search by itself then does so too, or takes over half as long |
+
+Runs count `write.refused-beside-drop` and `watch.never-listed`, so that an excuse grown common would show.
+
+The first version excused more, and a review took three things out:
+
+- Any write that timed out beside any drop. That would have hidden a layer that stays closed after a short drop.
+- Any watch whose first search outlasted the notes. That would have hidden a watch that holds up its own search.
+- The unknown outcome in seed 7310053, with the docs reworded to match. That is [a fault of the product](bugs/two-drops-leave-a-write-in-doubt.md), and the seed still fails.
+
+The 100 ms looked like a timer, and was five of 20 ms. The simulated indexes left that server 148,576 bytes for rows, and the search needed pieces of 59 to 111 KB.
+A print in `PartialReads` showed two sizes read in turn: each piece evicted the other. Reads for which there is no room are 20 ms apart, and a search
+that has found no row waits for the disk `MAX_ROUNDS` times before it replies with what it has.
+
+Two weaknesses of the servers remain. Neither breaks a promise:
+
+- A drop saves no progress after its cut. Each successor repeats `CUT`, `ERASE` and `CLEAR` over all ranges, so a layer stays closed for as long as its own home changes faster than one pass takes.
+- A search in a memory too small for two of its pieces reads them again in each round. It could reply as soon as a round gains no ground.

@@ -24,9 +24,11 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStep.Kind;
 import dev.meander.wire.DropStepRequest;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import java.time.Duration;
@@ -92,6 +94,48 @@ class DropScenarioTest extends DropScenarios {
 
         assertThat(waiting.join().saved()).isTrue();
         assertThat(bikes(stage)).containsExactly(bike(1));
+    }
+
+    @Test
+    void aWriteInDoubtIsSavedAfterADrop() {
+        assertThat(putInDoubtBeside(1).join().saved()).isTrue();
+    }
+
+    @Test
+    void aWriteInDoubtIsSavedAfterTwoDropsInARow() {
+        CompletableFuture<Outcome> put = putInDoubtBeside(2);
+
+        KnownIssue.shows(
+                "no longer remembers", () -> assertThat(put.join().saved()).isTrue());
+    }
+
+    /** The put's first tries are answered as by a leader that hands over. Any second drop is called 2.5 s later. */
+    private CompletableFuture<Outcome> putInDoubtBeside(int drops) {
+        Stage stage = withGroundApart();
+        SimClient dropper = stage.cluster.addClient(options -> options);
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasWriteReply()) {
+                return message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "not led here"))
+                        .build();
+            }
+            return message.getControl().hasOrders()
+                            || message.getDropStep().getStep().getKind() == Kind.ERASE
+                    ? Message.getDefaultInstance()
+                    : message;
+        });
+        var _ = begin(dropper, client -> client.dropLayer("bikes"));
+        stage.world.runFor(200 * MILLIS);
+        CompletableFuture<Outcome> put = begin(stage.client, client -> client.write(put(1)));
+        stage.world.runFor(50 * MILLIS);
+        lose(stage, Kind.ERASE);
+        stage.world.runFor(2500 * MILLIS);
+        if (drops > 1) {
+            var _ = begin(dropper, client -> client.dropLayer("bikes"));
+        }
+        withoutPlanner(stage);
+        stage.cluster.await("the put", 10, put::isDone);
+        return put;
     }
 
     /** The ground takes the move only once the drop would otherwise have ended. */

@@ -98,7 +98,14 @@ public final class Feeds {
             }
             excuse("a feed", error);
         }
-        watchers.forEach(watcher -> excuse("a watch", watcher.catchUp()));
+        for (Watcher watcher : watchers) {
+            MeanderException error = watcher.catchUp();
+            if (watcher.isTooSlowToList()) {
+                world.count("watch.never-listed");
+            } else {
+                excuse("a watch", error);
+            }
+        }
     }
 
     private void excuse(String caller, @Nullable MeanderException error) {

@@ -102,7 +102,7 @@ public final class SimClient {
         return running;
     }
 
-    /** Is told of every failed call, but for conflicts and for calls that have outlasted the retention time. */
+    /** Is told of every failed call, but for conflicts, calls that have outlasted the retention time, and writes that a long drop refuses. */
     public void onFailure(Consumer<MeanderException> onFailure) {
         this.onFailure = onFailure;
     }
@@ -276,7 +276,12 @@ public final class SimClient {
         boolean excused = kind == Change.Outcome.UNKNOWN
                 && String.valueOf(error).contains("no longer remembers")
                 && world.now() - began > retentionNanos;
-        if (error != null && kind != Change.Outcome.CONFLICT && !excused) {
+        if (error == null || kind == Change.Outcome.CONFLICT || excused) {
+            return;
+        }
+        if (history.besideDrop(change).allows(error.code(), String.valueOf(error))) {
+            world.count("write.refused-beside-drop");
+        } else {
             failed(error);
         }
     }

@@ -70,11 +70,26 @@ public final class Watcher {
     public @Nullable MeanderException catchUp() {
         stop();
         Call last = new Call(true, 0, () -> {});
+        call = last;
         if (!world.runUntil(() -> last.ready || last.ended, 120 * World.SECONDS)) {
             throw new Violation("liveness", given + " never became ready");
         }
         last.end();
         return lastError;
+    }
+
+    /**
+     * Whether its first search has outlasted the notes, and the same search by itself is about as slow, so that the
+     * watch is not to blame. Not for use inside an event.
+     */
+    public boolean isTooSlowToList() {
+        if (call == null || given.hasBeenReady() || !call.client.hasOutlastedNotes(lastError, call.began)) {
+            return false;
+        }
+        long watchNanos = world.now() - call.began;
+        long began = world.now();
+        SimClient.Result alone = call.client.readNow(given.terms.search());
+        return alone.error() == null ? world.now() - began > watchNanos / 2 : alone.excused();
     }
 
     public @Nullable MeanderException lastError() {
