@@ -26,6 +26,9 @@ The second would have shown in the searches above. These guesses were wrong too:
 - **The log of a range with no checkpointed record is dropped at a start.** It is, but such a replica is `UNSAVED`, and logs nothing.
 - **The restart founded a new cluster.** `--init` founds none once the file `joined` exists.
 - **A load replaced rows that had been applied meanwhile.** Nothing is applied during a load, which begins behind a checkpoint.
+- **The home answered before it had replayed its log.** It has no `Leadership` until it has applied the first entry of its new term.
+- **The hung checkpoint retired the log.** The manifest names the new log position only after the run is written, and segments are recycled only after that.
+- **A slow lookup's "absent" replaced a replayed row.** `HomeRows.offer` takes nothing for a name that memory knows, and no row leaves memory that was changed since the lookup began.
 
 ## The best explanation, which is not proven
 
