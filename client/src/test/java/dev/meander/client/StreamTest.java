@@ -131,24 +131,8 @@ class StreamTest {
 
     @Test
     void theNamesOfALargeReplyAreRememberedInSlicesWithOtherWorkBetween() {
-        Scope scope = new Scope(
-                new Cluster(
-                        cluster.loop,
-                        cluster,
-                        List.of("n:1"),
-                        new SharedMap(),
-                        new Stamps(cluster.loop, new Stamps.Shared())),
-                ClientOptions.of("n:1"),
-                new Scope.Group(new Usage()),
-                Long.MAX_VALUE,
-                error -> {});
         List<Integer> pages = new ArrayList<>();
-        DistinctRows rows = new DistinctRows(scope, ALL.spec.area) {
-            @Override
-            protected void deliver(List<Chunk> chunks) {
-                pages.add(Chunk.count(chunks));
-            }
-        };
+        DistinctRows rows = distinctRows(new Scope.Group(cluster.loop, new Usage()), pages);
 
         for (int reply = 0; reply < 4; reply++) {
             rows.add(FakeStore.numbered("a", 9000 * reply, 10_000), false, false);
@@ -159,6 +143,41 @@ class StreamTest {
 
         assertThat(rows.isBehind()).isFalse();
         assertThat(pages).containsExactly(10_000, 9000, 9000, 9000);
+    }
+
+    @Test
+    void theLargeAnswersOfAThreadShareOneTurnBetweenItsOtherWork() {
+        Scope.Group thread = new Scope.Group(cluster.loop, new Usage());
+        List<Integer> pages = new ArrayList<>();
+        for (int answer = 0; answer < 8; answer++) {
+            // Two slices, of which the first runs at once.
+            distinctRows(thread, pages).add(FakeStore.numbered("a", 0, 1500), false, false);
+        }
+
+        for (int turn = 1; turn <= 8; turn++) {
+            assertThat(cluster.loop.await(CompletableFuture.supplyAsync(pages::size, cluster.loop)))
+                    .isEqualTo(turn);
+        }
+    }
+
+    private DistinctRows distinctRows(Scope.Group thread, List<Integer> pages) {
+        Scope scope = new Scope(
+                new Cluster(
+                        cluster.loop,
+                        cluster,
+                        List.of("n:1"),
+                        new SharedMap(),
+                        new Stamps(cluster.loop, new Stamps.Shared())),
+                ClientOptions.of("n:1"),
+                thread,
+                Long.MAX_VALUE,
+                error -> {});
+        return new DistinctRows(scope, ALL.spec.area) {
+            @Override
+            protected void deliver(List<Chunk> chunks) {
+                pages.add(Chunk.count(chunks));
+            }
+        };
     }
 
     @Test

@@ -74,7 +74,7 @@ final class Session {
         this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.map, stamps);
         cluster.peers.transit.watch(() -> usage.pauses.getAsInt());
         this.writer = new Writer(cluster, options, usage);
-        this.reads = new Scope.Group(usage);
+        this.reads = new Scope.Group(cluster.loop, usage);
     }
 
     void open(long deadline, Consumer<MeanderException> onFailure, Consumer<Scope> start) {

@@ -6,6 +6,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.StageTimes;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -26,9 +27,11 @@ public final class Scope {
 
         private final AtomicInteger running = new AtomicInteger();
         private final Usage usage;
+        private final SliceQueue slices;
 
-        public Group(Usage usage) {
+        public Group(Loop loop, Usage usage) {
             this.usage = usage;
+            this.slices = new SliceQueue(loop);
         }
 
         /** From any thread. */
@@ -131,6 +134,11 @@ public final class Scope {
 
     public StageTimes<ClientStage> stages() {
         return group.usage.stages;
+    }
+
+    /** For long work. The thread's calls share it, so that many large answers delay a small one no more than one does. */
+    public SliceQueue slices() {
+        return group.slices;
     }
 
     public boolean hasEnded() {

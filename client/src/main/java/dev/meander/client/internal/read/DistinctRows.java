@@ -6,7 +6,6 @@ import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Area;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public abstract class DistinctRows implements Results {
     /** About a tenth of a millisecond. */
     private static final int SLICE_ROWS = 1024;
-    /** On a loop that has other work all the time, a slice grows by a row for each such wait, to keep a fifth of it. */
-    private static final long WAIT_NANOS_PER_ROW = 400;
     /** With so many replies waiting, no more are asked for. */
     private static final int MAX_BACKLOG = 4;
 
@@ -71,7 +68,7 @@ public abstract class DistinctRows implements Results {
         }
         backlog.add(chunks.iterator());
         if (backlog.size() == 1) {
-            runSlice(seen, SLICE_ROWS);
+            runSlice(seen);
         }
     }
 
@@ -91,9 +88,9 @@ public abstract class DistinctRows implements Results {
     }
 
     /** True if it has finished a reply. */
-    private boolean runSlice(SeenNames names, long rows) {
+    private boolean runSlice(SeenNames names) {
         Iterator<Chunk> reply = backlog.element();
-        for (long left = rows; left > 0 && reply.hasNext(); ) {
+        for (int left = SLICE_ROWS; left > 0 && reply.hasNext(); ) {
             Chunk chunk = reply.next();
             cutAround(names.addAll(chunk), chunk, fresh);
             left -= chunk.count;
@@ -110,10 +107,8 @@ public abstract class DistinctRows implements Results {
             deliver(page);
         }
         if (!backlog.isEmpty()) {
-            Loop loop = scope.cluster.loop;
-            long since = loop.nanos();
-            loop.executeLast(() -> {
-                if (!scope.hasEnded() && runSlice(names, SLICE_ROWS + (loop.nanos() - since) / WAIT_NANOS_PER_ROW)) {
+            scope.slices().execute(() -> {
+                if (!scope.hasEnded() && runSlice(names)) {
                     onProgress.run();
                 }
             });

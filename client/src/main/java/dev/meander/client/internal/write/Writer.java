@@ -57,7 +57,7 @@ public final class Writer implements Lanes.Owner {
         this.sender = new WriteSender(cluster, this::attempted);
         this.lanes = new Lanes(cluster, sender, this, options.timeout().toNanos());
         this.resends = new Resends(cluster.loop);
-        this.conflicts = new ConflictCheck(cluster, options, new Scope.Group(usage));
+        this.conflicts = new ConflictCheck(cluster, options, new Scope.Group(cluster.loop, usage));
     }
 
     /** False, with nothing done, if too many writes are waiting. */
