@@ -77,6 +77,10 @@ final class AnswerStream {
                 });
     }
 
+    private void runInTurn() {
+        exchange.worker().slices().execute(this::run);
+    }
+
     private void run() {
         try {
             if (!exchange.connection.channel.isActive()) {
@@ -111,7 +115,10 @@ final class AnswerStream {
                 unsent = scratch.take();
                 // Going on later lets the end, which usually comes with the page, be seen in the same step.
                 var _ = next.whenCompleteAsync(
-                        (_, _) -> run(), exchange.worker().loop());
+                        (_, _) -> run(),
+                        streaming
+                                ? exchange.worker().slices()
+                                : exchange.worker().loop());
                 return;
             }
             Optional<Answer> arrived = next.join();
@@ -144,9 +151,9 @@ final class AnswerStream {
         if (!exchange.wantsBody()) {
             pages.close();
         } else if (channel.isWritable() || !channel.isActive()) {
-            exchange.worker().loop().execute(this::run);
+            runInTurn();
         } else {
-            exchange.onWake(this::run);
+            exchange.onWake(this::runInTurn);
         }
     }
 
