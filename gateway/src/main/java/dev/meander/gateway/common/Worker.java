@@ -2,7 +2,6 @@ package dev.meander.gateway.common;
 
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Item;
-import dev.meander.client.internal.call.SliceQueue;
 import dev.meander.net.Security;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.BackgroundQueue;
@@ -23,7 +22,6 @@ import java.util.function.IntSupplier;
  * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
- * @param slices for the later parts of long answers
  */
 public record Worker(
         Executor loop,
@@ -35,7 +33,6 @@ public record Worker(
         Set<Connection> connections,
         AtomicInteger commandWeight,
         ReadWindow reads,
-        SliceQueue slices,
         BackgroundQueue polygons,
         BackgroundQueue fences) {
     public Worker(
@@ -54,7 +51,6 @@ public record Worker(
                 new HashSet<>(),
                 new AtomicInteger(),
                 new ReadWindow(),
-                new SliceQueue(loop),
                 new BackgroundQueue(loop),
                 new BackgroundQueue(loop));
     }

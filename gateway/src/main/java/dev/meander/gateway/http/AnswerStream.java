@@ -77,10 +77,6 @@ final class AnswerStream {
                 });
     }
 
-    private void runInTurn() {
-        exchange.worker().slices().execute(this::run);
-    }
-
     private void run() {
         try {
             if (!exchange.connection.channel.isActive()) {
@@ -115,10 +111,7 @@ final class AnswerStream {
                 unsent = scratch.take();
                 // Going on later lets the end, which usually comes with the page, be seen in the same step.
                 var _ = next.whenCompleteAsync(
-                        (_, _) -> run(),
-                        streaming
-                                ? exchange.worker().slices()
-                                : exchange.worker().loop());
+                        (_, _) -> run(), exchange.worker().loop());
                 return;
             }
             Optional<Answer> arrived = next.join();
@@ -151,9 +144,9 @@ final class AnswerStream {
         if (!exchange.wantsBody()) {
             pages.close();
         } else if (channel.isWritable() || !channel.isActive()) {
-            runInTurn();
+            exchange.worker().loop().execute(this::run);
         } else {
-            exchange.onWake(this::runInTurn);
+            exchange.onWake(this::run);
         }
     }
 
