@@ -59,7 +59,7 @@ All figures here are from a shared, busy machine. A loop over parsed requests, i
 
 The servers reckon 15 µs for receiving and answering a request. The peak mix itself was not timed before and after. A real gateway of 0.4.0 beside new servers took the read token, and answered a grant's with 401.
 
-## Sharing a busy server: measured, not built
+## Sharing a busy server
 
 In 0.4.0, eight callers that counted a large layer raised another's median from 1.5 ms to between 15 and 31. The trial below is like it, but not the same: three servers, a gateway and all callers on 8 cores, with TLS.
 Eight callers count a million items without a pause, and one searches 800 m of a small layer. Every answer was checked. Each cell has three rounds of 3 s, in ms.
@@ -74,4 +74,50 @@ Eight callers count a million items without a pause, and one searches 800 m of a
 | HTTP, beside eight grids of zoom 0 | 4.4, 1.9, 2.2 | 25, 8.9, 8.6 | 560, 2,233, 2,298 |
 
 So the servers already keep the median, since later pages give way to small reads. Most of what is left arises behind a gateway, whose callers share threads and links, and through which a count draws every name.
-Two steps are open. A large count could be a grid, which was some 30 times cheaper here once warm, but every count would then start its layer's history. And `ReadQueue` could have a lane for each token as well as each range, against a flood of small reads.
+
+### Where the small search waited
+
+The same trial, with everything on four cores of a busy machine, without TLS, and from a throwaway load program. A gateway then has two threads, so four counts share each. Medians in ms, in three rounds of 3 s:
+
+| Eight others ask for | Their calls a second | The search, through their gateway | Through another gateway |
+|---|---|---|---|
+| Nothing | | 0.9, 0.9, 1.0 | 0.7, 0.9, 0.9 |
+| Counts | 11 | 10.9, 10.1, 11.3 | 0.9, 0.8, 0.6 |
+| Grids of zoom 0 | 745 to 1,004 | 1.7, 1.6, 1.8 | 1.2, 1.1, 0.8 |
+| The same grids with `battery>30` | 191 to 224 | 3.0, 2.5, 3.1 | 2.8, 2.2, 2.1 |
+
+So counts delayed it only in the gateway, whose threads ran all the time and hardly waited for a core. We had blamed the shared links and the sheer number of names. The cause was in the
+[slices](client-threads.md#long-answers-beside-small-ones) that were meant to prevent this. To keep a fifth of a busy thread, an answer's slice grew with the time that it had waited. But each answer claimed its own fifth, and what it
+had waited for was the others' slices. A few answers on one thread thus made each other's slices grow, with a whole page as the only bound. The trial of those slices had only four counts, over several threads.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| A large count is a grid of zoom 0 | Not taken, though some 80 times as many are done. Every such count would start its layers' history and ask every home. And the table shows the load moving to the servers, where it delays the callers of all gateways. |
+| **A thread's answers share one fifth, in turns** (`SliceQueue`) | **Kept.** The share is measured in time, so the guess at a row's cost is gone too. An answer of one slice, or of one reply without repeats, never enters the queue. |
+| The later parts of a long HTTP answer take such turns too | Built, and taken out in the next commit. Beside eight streams the median fell from 4.4 and 4.7 ms to 2.5 and 2.3. But a stream took 3.1 and 2.9 s in place of 2.5 and 2.7, and every answer of over 128 KiB would queue behind the streams. A first version gained nothing: it left out the parts that follow a wait for the socket or for a page. |
+
+Two gateways on one cluster, in turns. Every count was checked, that of each search against brute force.
+
+| The search's median, and its p99, in ms | A fifth for each answer | A fifth for all |
+|---|---|---|
+| Alone | 0.48, 0.54, 0.44; 1.1, 1.4, 0.8 | 0.48, 0.61, 0.50; 1.3, 1.5, 1.0 |
+| Beside eight counts | 9.5, 7.9, 5.8; 32, 33, 33 | 0.77, 0.84, 0.64; 4.6, 3.8, 3.9 |
+| Beside eight streams of the million | 5.6, 5.8, 5.8; 17, 13, 14 | 3.8, 4.8, 4.3; 10, 11, 11 |
+
+| Calls a second | A fifth for each answer | A fifth for all |
+|---|---|---|
+| Eight callers' counts | 10.7, 12.3, 12.0 | 13.3, 10.7, 13.3 |
+| 64 callers' searches | 32,300, 26,500, 26,400 | 29,300, 31,200, 28,800 |
+| Both at once: the searches | 3,500, 4,300, 3,900 | 17,900, 19,700, 18,100 |
+| Both at once: the counts | 9.5, 10.5, 9.5 | 3.0, 3.5, 3.0 |
+
+The last row is the price: on a saturated gateway those counts take 2.2 s, not 0.85, so very large ones reach the limit of `notes.retention-ms` sooner.
+The peak mix at 6,000 a second took 123, 132, 128 and 127 µs of the Java client's CPU an operation before, and 127, 125 and 126 after. Its queries' medians were 0.64, 0.55, 0.66 and 0.48 ms, and then 0.92, 0.44 and 0.60.
+
+### What is left
+
+- Streams still delay their gateway's other callers, as above.
+- Grids with a condition delay the callers of all gateways, and in two of seven runs two or three calls were refused as `overloaded`. From the code, a grid's first request to each range waits among the small reads, though it tests every row. That was not traced.
+- Turns go by call and by range, never by token. So a caller with more calls in progress gets more.
