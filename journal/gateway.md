@@ -131,8 +131,8 @@ would be to overlap writes that have a read between them. Only consecutive write
 HTTP has not moved. The same load cost 47 µs in one run with all processes on three saturated cores of another machine, with 500,000 items in place of 4 million. So the work fits within the target, and we take the rest for the sleeps and wake-ups of
 threads that each have a core. That was not profiled.
 
-The pipeline is **a quarter slower than in 0.4.0**, and both were still getting quicker with each try. On three busy cores, in turns, the last twelve of 16 tries had medians of 2.1 s for 0.4.0 and 2.4 now, and 2.4 with G1 in the servers. So the collector is not the cause, and
-we have not found it. Each pair is a write of two commits and two reads, one after another.
+The pipeline is **a quarter slower than in 0.4.0**, and both were still getting quicker with each try. On three busy cores, in turns, the last twelve of 16 tries had medians of 2.1 s for 0.4.0 and 2.4 now, and 2.4 with G1 in the servers. We took that to clear the collector, wrongly:
+[finer turns](lone-write.md) show a gap of 5 to 9%, more than half of it ZGC's. Each pair is a write of two commits and two reads, one after another.
 
 ## Slow callers
 
