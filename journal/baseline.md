@@ -16,3 +16,38 @@ On one virtual machine with 8 AMD EPYC cores and 32 GB, which ran nine servers, 
 
 It is not a version to run. The simulator later found that it can lose a write that is logged just behind a merge's
 freeze ([simulator.md](simulator.md)), and its planner made 400 needless moves under those large scans.
+
+## Against 0.5.0
+
+The baseline and 9f5f40d0 ran in turns, three times each, on 32 idle AMD EPYC cores. The scene was [the busy one](../docs/performance.md#the-main-job): three servers on 18 cores with 6 million items,
+and each rate in turn on one cluster, with 20 s of warm-up and 15 s measured. Each version used its own client and `bench`. No checked answer was wrong.
+T is a time-out, as which a failed call counts. "Withheld" is how long the cores waited for their host in a whole run.
+
+| | The baseline | 0.5.0 |
+|---|---|---|
+| Withheld, s | 8, 0, 1 | **84**, 13, 7 |
+| At 36,000 a second: failed calls | 233,695, 0, 230,086 | 0, 0, 0 |
+| Query p50, ms | T, 0.83, T | 0.50, 0.48, 0.42 |
+| Query p99, ms | T, 11.1, T | 2.3, 2.4, 1.6 |
+| Write p50, ms | 95, 6.3, 95 | 7.8, 9.6, 6.3 |
+| Write p99, ms | 212, 79, 210 | 25, 27, 16 |
+| Server µs an operation | 150, 98, 143 | **241, 227, 198** |
+| Client µs | 49, 35, 47 | **111, 113, 105** |
+| At 108,000: failed calls | 1,132,684, 1,203,088, 1,171,905 | 0, 0, 0 |
+| Query p50, ms | T, T, T | 0.57, 0.68, 0.54 |
+| Query p99, ms | T, T, T | 2.4, 4.0, 2.2 |
+| Write p50, ms | 171, 285, 146 | 13, 21, 11 |
+| Write p99, ms | 573, 795, 487 | 36, 65, 28 |
+| Server µs | 105, 126, 113 | 116, 124, 117 |
+| Client µs | 17, 16, 17 | 63, 62, 62 |
+| At 180,000: failed calls | 2,084,306, 2,065,565, 2,053,011 | 0, 0, 0 |
+| Query p50, ms | T, T, T | 0.94, 1.81, 0.94 |
+| Query p99, ms | T, T, T | 5.2, 14.6, 5.6 |
+| Write p50, ms | 444, 340, 181 | 30, 76, 28 |
+| Write p99, ms | 1,352, 958, 442 | 65, 254, 55 |
+| Server µs | 86, 93, 82 | 81, 87, 82 |
+| Client µs | 11, 10, 10 | 42, 43, 42 |
+
+CPU is divided by all operations, failed ones too, so it compares only where none failed. The second run of 0.5.0 was the slowest at the higher rates, though little was withheld. The cause is not known.
+
+We had guessed that the baseline would carry 36,000 a second. It did so in one run of three.
