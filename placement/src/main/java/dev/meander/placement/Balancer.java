@@ -1,5 +1,7 @@
 package dev.meander.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -193,6 +195,7 @@ final class Balancer {
                 barred[i] = !to.canRelieve(giver, mine.get(i).goal);
             }
             List<Piece> patch = new ArrayList<>();
+            Multiset<Site> others = HashMultiset.create();
             double gain = score.imbalance(giver, 0, 0) + score.imbalance(to, 0, 0);
             double size = 0;
             double calm = 0;
@@ -201,6 +204,8 @@ final class Balancer {
                 Piece piece = mine.get(next);
                 barred[next] = true;
                 patch.add(piece);
+                others.addAll(piece.goal);
+                others.remove(giver);
                 gain += pull[next] - held[next] - score.price(piece, giver, to);
                 size += piece.size;
                 calm += piece.calmWork;
@@ -209,6 +214,7 @@ final class Balancer {
                     held[inner[next][link]] -= innerLoss[next][link];
                 }
                 double net = gain - score.imbalance(giver, -size, -calm) - score.imbalance(to, size, calm);
+                net -= Score.addedPeers(giver, to, others);
                 if (net > bestGain) {
                     bestGain = net;
                     bestPatch = List.copyOf(patch);

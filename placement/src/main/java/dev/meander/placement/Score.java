@@ -1,10 +1,11 @@
 package dev.meander.placement;
 
+import com.google.common.collect.Multiset;
 import dev.meander.protocol.RangeKind;
 
 /**
- * What the balancer lowers: searches that need several servers, uneven size and work, and copying. All in units of
- * one mean server. Every move lowers this one score by more than its price, so steady traffic cannot make ranges
+ * What the balancer lowers: searches that need several servers, uneven size and work, many peers, and copying. All in
+ * units of one mean server. Every move lowers this one score by more than its price, so steady traffic cannot make ranges
  * go back and forth.
  */
 final class Score {
@@ -23,6 +24,12 @@ final class Score {
     private static final double BUSY_WEIGHT = 60;
     /** The rest of the searches are taken to follow the items, so that quiet ground stays together too. */
     private static final double MOST_SEEN = 0.9;
+
+    /** A restart asks so many servers anyway, and a repair needs several senders. So fewer are no gain. */
+    private static final int FREE_PEERS = 7;
+
+    /** For each further one: about as much as being a tenth too full. */
+    private static final double PEER_WEIGHT = 0.01;
 
     private static final double COPY_PRICE = 0.2;
     /** A busy range costs more to move, so that noise in its load cannot pay for it. */
@@ -73,6 +80,30 @@ final class Score {
     /** What is saved when the ends of a link go from sharing {@code shared} servers to sharing one more. */
     double saving(int one, int other, float share, int shared) {
         return (share > 0 ? searches[one] * share : searches[other] * -share) * (CUT[shared] - CUT[shared + 1]);
+    }
+
+    /**
+     * What a patch's move adds to the cost of all servers' peers, each of which a restart disturbs.
+     *
+     * @param others the patch's other holders, once for each of its ranges
+     */
+    static double addedPeers(Site from, Site to, Multiset<Site> others) {
+        int met = 0;
+        int parted = 0;
+        int added = 0;
+        for (Site other : others.elementSet()) {
+            int meets = to.peers.contains(other) ? 0 : 1;
+            int parts = from.peers.count(other) == others.count(other) ? 1 : 0;
+            added += addedSurplus(other, meets - parts);
+            met += meets;
+            parted += parts;
+        }
+        return PEER_WEIGHT * (added + addedSurplus(to, met) + addedSurplus(from, -parted));
+    }
+
+    private static int addedSurplus(Site site, int morePeers) {
+        int surplus = site.peers.elementSet().size() - FREE_PEERS;
+        return Math.max(0, surplus + morePeers) - Math.max(0, surplus);
     }
 
     /** Negative when it calls off a copy that has not been made yet. */

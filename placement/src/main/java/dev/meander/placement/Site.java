@@ -1,5 +1,7 @@
 package dev.meander.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.protocol.RangeKind;
 import java.util.List;
 
@@ -33,6 +35,8 @@ final class Site {
     final Standing standing;
     /** It is kept for the control range alone. */
     final boolean reserved;
+    /** The servers with which it is meant to share ranges of any kind, once for each range. */
+    final Multiset<Site> peers = HashMultiset.create();
     /** Its part of its machine. */
     double cores;
     /** Its machine has so few cores that {@link #busy} counts all that runs on them. */

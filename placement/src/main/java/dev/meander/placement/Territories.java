@@ -40,6 +40,10 @@ final class Territories {
     }
 
     void give(Piece piece, Site site) {
+        for (Site peer : piece.goal) {
+            peer.peers.add(site);
+            site.peers.add(peer);
+        }
         piece.goal.add(site);
         held.get(site.index).add(piece);
         account(piece, site, 1);
@@ -47,6 +51,10 @@ final class Territories {
 
     void take(Piece piece, Site site) {
         piece.goal.remove(site);
+        for (Site peer : piece.goal) {
+            peer.peers.remove(site);
+            site.peers.remove(peer);
+        }
         account(piece, site, -1);
     }
 

@@ -4,7 +4,6 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Suppliers;
 import dev.meander.client.ErrorCode;
 import dev.meander.geo.Key;
 import dev.meander.server.rollback.DiskPeers;
@@ -13,7 +12,6 @@ import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Members;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -24,38 +22,20 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScaleTest {
-    private static final Supplier<Map<String, Double>> SMALL = Suppliers.memoize(() -> new Costs(24).measure());
-    private static final Supplier<Map<String, Double>> LARGE = Suppliers.memoize(() -> new Costs(400).measure());
-
     @Test
-    void noCallCostsAFifthMoreAmong400ServersThanAmong24() {
-        LARGE.get().keySet().stream()
-                .filter(what -> !what.equals(Costs.DISTURBED))
-                .forEach(what -> assertGrowsLessThan(what.equals(Costs.LINKS) ? 2 : 1.2, what));
-    }
+    void nothingCostsAFifthMoreAmong400ServersThanAmong24() {
+        Map<String, Double> small = new Costs(24).measure();
+        Map<String, Double> large = new Costs(400).measure();
 
-    /** The planner does not count a server's peers. */
-    @Test
-    void aRestartDisturbsUnderAFifthMoreAmong400ServersThanAmong24() {
-        KnownIssue.shows(Costs.DISTURBED, () -> assertGrowsLessThan(1.2, Costs.DISTURBED));
-    }
-
-    /** Keeps the known issue from growing unseen. */
-    @Test
-    void aRestartDisturbsUnderAThirdMoreAmong400ServersThanAmong24() {
-        assertGrowsLessThan(4.0 / 3, Costs.DISTURBED);
-    }
-
-    private static void assertGrowsLessThan(double factor, String what) {
-        assertThat(LARGE.get().get(what))
-                .as(what)
-                .isPositive()
-                .isLessThan(factor * requireNonNull(SMALL.get().get(what)));
+        assertThat(large)
+                .allSatisfy((what, cost) -> assertThat(cost)
+                        .as(what)
+                        .isPositive()
+                        .isLessThan((what.equals(Costs.LINKS) ? 2 : 1.2) * requireNonNull(small.get(what))));
     }
 
     /** Each run also starts clients, loses a zone and a server under load, checks its history and holds a barrier. */
@@ -129,8 +109,6 @@ class ScaleTest {
     private static final class Costs {
         /** Among few servers, peers that are chosen for different jobs are often the same. */
         static final String LINKS = "links that an idle server uses";
-
-        static final String DISTURBED = "servers disturbed by a restart";
 
         private static final int CALLS_PER_SERVER = 5;
         private static final int MEASURED_SECONDS = 3;
@@ -217,7 +195,10 @@ class ScaleTest {
             // Scaled to the mean server, since the few that are restarted may have more peers or fewer.
             double meanPeers =
                     cluster.machines.stream().mapToInt(Costs::peers).average().orElseThrow();
-            costs.merge(DISTURBED, disturbed.size() * meanPeers / peers(machine) / RESTARTS, Double::sum);
+            costs.merge(
+                    "servers disturbed by a restart",
+                    disturbed.size() * meanPeers / peers(machine) / RESTARTS,
+                    Double::sum);
         }
 
         private static int peers(Machine machine) {
