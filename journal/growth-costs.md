@@ -22,7 +22,7 @@ end in doubt for the first seconds, where a quiet link would have had it refused
 
 ## The test
 
-`ScaleTest` gives each server six ranges, and five moves or five searches a second.
+`ScaleTest` gives each server six ranges, and five moves or five searches a second. These figures are from before the planner [counted peers](#a-servers-peers).
 
 | | 24 servers | 400 |
 |---|---|---|
@@ -32,7 +32,58 @@ end in doubt for the first seconds, where a quiet link would have had it refused
 | Links that it uses | 18 | 30 |
 | Servers that a restart disturbs, for two restarts | 8 | 10 |
 
-A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. The margin is thin. A restart disturbs exactly the server and its peers, and the mean server has 7.25 peers among 24 and 8.86 among 400, which is 19.5% more with itself and 22% without. The result also depends on the two servers that are drawn: 17.6% if both have ten peers, and 22.2% if both have seven. Scaling only the peers takes that chance out, but is looser by 0.4% on average, and was taken back. The planner's score does not count peers. It leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
+A restart disturbs the server's own peers, whose number differs from server to server, so the test scales that count to the mean server. The margin was thin. A restart disturbs exactly the server and its peers, and the mean server has 7.25 peers among 24 and 8.86 among 400, which is 19.5% more with itself and 22% without. The result also depends on the two servers that are drawn: 17.6% if both have ten peers, and 22.2% if both have seven. Scaling only the peers takes that chance out, but is looser by 0.4% on average, and was taken back. The test leaves the map's gossip out of a call's bytes: the start of a load makes the planner move some ranges, and every server hears of each.
+
+## A server's peers
+
+The test later failed: a restart disturbed 8.14 servers among 24 and 10.03 among 400, which is 23% more. For a while that was marked as an expected failure, with a limit of a third beside it. That fixed nothing, and the test is now as it was.
+
+A restart disturbs the server and its peers, or seven others if it has fewer. Mean peers through the test's run, on its seed:
+
+| | 24 servers | 100 | 400 |
+|---|---|---|---|
+| Ranges as preset | 4.2 | 3.9 | 3.9 |
+| Homes split and placed | 5.0 | 6.1 | 6.0 |
+| Items written, ground balanced | 5.5 | 8.1 | 8.7 |
+
+There are two causes.
+
+- **The balancer took on peers for nothing.** It offers a patch to the emptiest server anywhere, and in a large cluster that is nearly always a stranger to the patch's other holders.
+- **The test's preset orders servers by number, and the planner by name.** A large cluster lays its homes out again, so they get other peers than the ground has. With the preset in the planner's order, a restart disturbed 9.63, 8.88 and 8.76 servers.
+  That passes, but changes the workload, and was not kept. It also shows how much the figure for 24 depends on the layout.
+
+The first is no artefact of the test. These are the servers that a restart would disturb in the model of `bench placement`, with peers counted by a temporary patch: 600 cities, 5 million items a server, seed 1.
+
+| | 24 servers | 100 | 400 | 1,000 |
+|---|---|---|---|---|
+| After an import, peers not counted | 8.2 | 8.5 | 8.6 | 9.2 |
+| The same, counted | 8.0 | 8.1 | 8.1 | 8.2 |
+| With a tenth more servers added, not counted | 11.4 | 13.3 | 16.3 | 18.0 |
+| The same, counted | 9.6 | 9.5 | 10.6 | 11.3 |
+
+So the score now charges each server for every peer past seven. Fewer would spare a restart nothing, and would cost a repair its senders. A cluster of up to eight servers is planned as before. One run each:
+
+| A peer's weight | `ScaleTest`, 24 / 400 | Model with servers added, 24 / 400 | Its fullest server among 400 |
+|---|---|---|---|
+| 0 | 8.14 / 10.03, +23% | 11.4 / 16.3 | 1.13 |
+| 0.003 | 8.14 / 9.51, +17% | 10.4 / 12.1 | 1.14 |
+| **0.01** | 8.05 / 9.01, +12% | 9.6 / 10.6 | 1.16 |
+| 0.03 | Not run | 8.7 / 9.4 | 1.16 |
+
+The lightest weight that leaves room was chosen. What it costs, in the model with 400 servers:
+
+| | Not counted | Counted |
+|---|---|---|
+| 30 cities, seeds 1 to 3: servers that search for 1 km | 1.33, 1.45, 1.53 | 1.33, 1.45, 1.53 |
+| The busiest server there | 2.02, 2.10, 2.00 | 1.93, 2.11, 1.99 |
+| Rounds until the layout there has settled | 71, 71, 78 | **96, 92**, 78 |
+| 600 cities: rounds to repair a lost server, mean of eight | 16.4 | 16.3 |
+| The same after servers were added | 12.8 | 13.0 |
+
+The model's copies are instant, so those rounds show only how many copies the planner can order at once. A cluster that the old score had laid out and enlarged copies 2% of its ground once, when the new score takes over.
+
+Peers are priced, not capped. Repairs and crowds choose servers without counting them. A test on the four small cities of `PlannerTest`, with 30 and 150 servers and a tenth
+added to each, was meant to hold the growth of mean peers under a fifth. It **failed both ways**, with 8.7 to 11.5 before and 8.4 to 10.6 after, and was not kept. Probably, where more servers share one city, searches gain enough to pay for more peers. That was not checked.
 
 ## 400 servers and 37,000 ranges
 
