@@ -6,10 +6,15 @@ import dev.meander.wire.Message;
 import dev.meander.wire.MessageOrBuilder;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -35,7 +40,10 @@ public final class Calls {
     private final Network network;
     private final CausalClock causalClock;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Map<Long, Call> calls = new HashMap<>();
+    /** This and each connection's own set spare going through the thousands of calls that a failure holds up. */
+    private final NavigableSet<Call> byDeadline = new TreeSet<>();
+
     private final Map<Link, Connection> accepted = new HashMap<>();
     private final Map<Link, String> callers = new HashMap<>();
     private String ownAddress = "";
@@ -47,12 +55,17 @@ public final class Calls {
     private boolean sweeping;
     private IntSupplier version = () -> 0;
     private IntPredicate understands = heard -> true;
-    /** No call is due before this, which spares going through the thousands that a failure holds up. */
-    private long firstDeadlineNanos = Long.MAX_VALUE;
 
-    private record Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {
+    private record Call(long id, Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply)
+            implements Comparable<Call> {
         Call mappingReply(UnaryOperator<Message> mapping) {
-            return new Call(connection, cluster, deadlineNanos, reply -> onReply.accept(mapping.apply(reply)));
+            return new Call(id, connection, cluster, deadlineNanos, reply -> onReply.accept(mapping.apply(reply)));
+        }
+
+        @Override
+        public int compareTo(Call other) {
+            int order = Long.compare(deadlineNanos, other.deadlineNanos);
+            return order != 0 ? order : Long.compare(id, other.id);
         }
     }
 
@@ -183,16 +196,17 @@ public final class Calls {
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
         long id = ++lastCall;
-        long deadlineNanos = loop.nanos() + timeoutNanos;
-        calls.put(id, new Call(connection, cluster, deadlineNanos, onReply));
+        Call call = new Call(id, connection, cluster, loop.nanos() + timeoutNanos, onReply);
+        calls.put(id, call);
+        byDeadline.add(call);
+        connection.unanswered.add(id);
         if (!connection.offer(request.setCall(id))) {
-            calls.remove(id);
+            take(id);
             String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
             loop.execute(() ->
                     onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
             return;
         }
-        firstDeadlineNanos = Math.min(firstDeadlineNanos, deadlineNanos);
         if (!sweeping) {
             sweeping = true;
             loop.schedule(SWEEP_NANOS, this::sweep);
@@ -256,10 +270,7 @@ public final class Calls {
     }
 
     private void sweep() {
-        long now = loop.nanos();
-        if (firstDeadlineNanos <= now) {
-            failLate(now);
-        }
+        failLate(loop.nanos());
         sweeping = !calls.isEmpty();
         if (sweeping) {
             loop.schedule(SWEEP_NANOS, this::sweep);
@@ -268,19 +279,27 @@ public final class Calls {
 
     private void failLate(long now) {
         List<Long> late = new ArrayList<>();
-        firstDeadlineNanos = Long.MAX_VALUE;
-        calls.forEach((id, call) -> {
-            if (call.deadlineNanos <= now) {
-                late.add(id);
-            } else {
-                firstDeadlineNanos = Math.min(firstDeadlineNanos, call.deadlineNanos);
+        for (Call call : byDeadline) {
+            if (call.deadlineNanos > now) {
+                break;
             }
-        });
+            late.add(call.id);
+        }
+        Collections.sort(late);
         late.forEach(id -> fail(id, "no reply in time"));
     }
 
-    private void fail(long id, String reason) {
+    private @Nullable Call take(long id) {
         Call call = calls.remove(id);
+        if (call != null) {
+            byDeadline.remove(call);
+            call.connection.unanswered.remove(id);
+        }
+        return call;
+    }
+
+    private void fail(long id, String reason) {
+        Call call = take(id);
         if (call == null) {
             return;
         }
@@ -311,6 +330,7 @@ public final class Calls {
     private final class Connection implements Link.Handler {
         final String address;
         final Link link;
+        final Set<Long> unanswered = new LinkedHashSet<>();
         final List<Message> unsent = new ArrayList<>();
         long heardNanos = loop.nanos();
         boolean open;
@@ -389,7 +409,7 @@ public final class Calls {
             if (message.getCall() == 0 && cluster != 0 && message.getCluster() == cluster) {
                 onNews.accept(message);
             }
-            Call call = calls.remove(message.getCall());
+            Call call = take(message.getCall());
             if (call == null) {
                 return;
             }
@@ -406,11 +426,7 @@ public final class Calls {
             this.closed = true;
             this.reason = reason;
             heardNanos = loop.nanos();
-            calls.entrySet().stream()
-                    .filter(entry -> entry.getValue().connection == this)
-                    .map(Map.Entry::getKey)
-                    .toList()
-                    .forEach(id -> fail(id, reason));
+            List.copyOf(unanswered).forEach(id -> fail(id, reason));
             unsent.clear();
             onClosed.accept(link);
         }
