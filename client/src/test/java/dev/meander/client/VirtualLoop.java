@@ -17,6 +17,9 @@ final class VirtualLoop implements Loop {
     /** As a real loop does. */
     boolean carriesOnAfterErrors;
 
+    /** A measure of work that is the same on every machine. */
+    long clockReads;
+
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
     private final RandomGenerator random;
@@ -29,6 +32,7 @@ final class VirtualLoop implements Loop {
 
     @Override
     public long nanos() {
+        clockReads++;
         return now;
     }
 

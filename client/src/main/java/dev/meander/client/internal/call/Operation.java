@@ -33,6 +33,11 @@ public abstract class Operation {
         }
     }
 
+    /** An alarm has rung, so nothing is new but the time. */
+    protected void woken() {
+        resume();
+    }
+
     protected final boolean hasEnded() {
         return ended || scope.hasEnded();
     }
@@ -64,7 +69,7 @@ public abstract class Operation {
             if (alarm != null) {
                 alarm.cancel();
             }
-            alarm = cluster.alarms.set(nanos, this::resume);
+            alarm = cluster.alarms.set(nanos, this::woken);
         }
     }
 
