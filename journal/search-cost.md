@@ -67,6 +67,21 @@ the system changed in between. So these show where we stand, and not what was ga
 For 10 results the index alone takes 3.5 µs. The rest is the request, in which only the kernel has over a tenth. For 1,000, the aim is about the roofline: reading 190 KB from
 memory takes one core 37 µs, the second copy and checksum 10, and the kernel about as much as both. Unpacking UUIDs is 3% of the query threads in these trials.
 
+**Those ratios did not hold.** One run of a later build on the busy machine gave 0.9, 4.5 and 6.5. On 32 idle cores, [three runs of 9f5f40d0](../docs/performance.md#against-valkey) in turns with 0.4.0 had
+medians of 0.6, 3.0 and 5.2, against 0.9, 3.4 and 4.9. The loss for 10 results was not profiled. It may be [the price of waking more threads](read-latency.md#the-price). The other figures of those runs:
+
+| | Results | 0.4.0 | 9f5f40d0 |
+|---|---|---|---|
+| Our client's µs | 10 | 24, 19, 18 | 27, 22, 26 |
+| | 100 | 32, 26, 26 | 37, 35, 35 |
+| | 1,000 | 144, 125, 115 | 150, 118, 131 |
+| Our searches a second, thousands | 10 | 109, 139, 152 | 125, 154, 130 |
+| | 100 | 80, 95, 100 | 91, 102, 98 |
+| | 1,000 | 20, 23, 25 | 21, 27, 25 |
+| Valkey's server CPU `WITHCOORD` over ours | 10 | 1.2, 1.5, 1.4 | 0.9, 1.1, 1.0 |
+| | 100 | 5.6, 5.8, 6.0 | 4.8, 5.7, 5.2 |
+| | 1,000 | 9.7, 9.0, 9.7 | 9.2, 10.8, 10.0 |
+
 ## Other kinds of search
 
 One server with 8 million items and random ids, which shared two cores with its client; 32 calls in flight, at random items. Server µs, best round. Repeated runs differed by a quarter.
