@@ -53,6 +53,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Expiry that is never early](expiry.md) | Each home logs a clock for each voter's uptime, and an item goes when a majority have passed its deadline. It replaces the handling of leaps, and is no shorter. |
 | [A write's waits](write-waits.md) | The ground skips its pulse on large servers, and saved writes are answered early. Committing by two given disks was built and lost. The loop's profile is flat, and every target was missed. |
 | [The change feed](change-feed.md) | A cursor is one time of the causal clock, and the history is a capped file on each server that no split or move copies. |
+| [A lone write](lone-write.md) | It is near its floor of two syncs and eight hops. ZGC costs a serial pipeline about 5%, and syncing before sending slows writes under load. |
 | [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
 | [Backlogs](backlogs.md) | Costs that grew when a server was behind. No gain in goodput was shown. |
 | [Thin load](thin-load.md) | Sockets, wake-ups, syncs and the data itself put the roofline at 340 µs an operation, above the aim of 300. Naps of the loop save a seventh, and double a write's wait. |
@@ -83,7 +84,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
-| [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Fair shares among a gateway's callers were measured, and not built. |
+| [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Large counts take turns, so a small search beside eight takes 0.8 ms, not 6 to 9. |
 | [Generated clients](generated-clients.md) | Why a field has no type in `openapi.json`: three schemas against four generated clients. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 | [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |

@@ -9,6 +9,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A search that chased an item contacted a server outside its covering](a-chase-contacts-a-stranger.md)
 - [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
+- [A cold answer timed out as it came](a-cold-answer-timed-out-as-it-came.md)
 - [A write met a conflict that its item had never been in](a-conflict-for-a-deleted-item.md)
 - [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
@@ -85,6 +86,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
+- [An old cursor never expired](an-old-cursor-never-expired.md)
 - [An older copy lent for a bad block, though a newer one was at hand](an-older-copy-lent-for-a-bad-block.md)
 - [A report that was no longer renewed seemed outlived](an-unrenewed-report-seemed-outlived.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
@@ -261,6 +263,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [A stray TSV quote swallowed rows of another width](tsv-quote-swallows-short-rows.md)
 - [`--ttl 30d` meant 30 seconds](ttl-days-are-seconds.md)
+- [Two drops in a row leave a write in doubt](two-drops-leave-a-write-in-doubt.md)
 - [Items expire early after two machines of three were paused, though the third ran on](two-paused-machines-expire-early.md)
 - [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
