@@ -204,7 +204,7 @@ The failing load machines used 2.2 to 2.7 cores in the JVM, where the others use
 | Hearing witnesses | 16 to 23% |
 | `Calls.failLate`, and closing connections | 14 to 19% |
 
-A sound client had a tenth as many samples, spread flat. So lateness makes work that makes more lateness. One of the two had lost only 4% to its host, and another came back by itself. This is not mended.
+A sound client had a tenth as many samples, spread flat. So lateness makes work that makes more lateness. One of the two had lost only 4% to its host, and another came back by itself. It has since been [mended in part](late-calls.md).
 
 ### The run
 
