@@ -152,6 +152,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A crowd on two cores](crowds-on-two-cores.md) | Tiny pieces of a crowd were spread for nothing. Leaving them put takes a modelled crowd from 21 servers to 12. |
 | [Many late servers](stragglers.md) | Up to 300 of 400 servers had stepped aside at once. Now one server of a range may, and none while a quarter of its peers are late. |
 | [Settling after an overload](settling.md) | Pair reports went to all servers after one late second. With that mended, gossip is the largest cost. |
+| [Late calls](late-calls.md) | Three scans are gone, which halves a client's own work for a late search. Over real sockets that saves an eighth of its CPU. |
 | [The brief at its full size](full-size-run.md) | 400 servers with 2 billion items collapsed from a cold start, and then carried the peak when warm. The load machines gave first. |
 
 ## Running a cluster
