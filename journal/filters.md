@@ -39,3 +39,12 @@ An `IN` is linear in its values: 250 of them, of which 2% of the rows meet one, 
 
 Single conditions were timed before and after, twice each: 11.0 and 10.8 µs against 14.3 and 12.3 where 30% match, and 18.6 and 24.2 against 22.9 and 18.2 where 2% do.
 Searches without any condition varied as much, so this shows no change, and would not show one of a tenth.
+
+## Under the simulator's faults
+
+The simulator's searches had `AND`, `OR`, `NOT` and `IS NULL`. Nothing had `IN` or `BETWEEN`, no write had a filter, a watch had only `s IS NULL`, and nobody called `searchAll`.
+Drawing those in every run would have changed each seed on record, and a scenario of their own would have needed its own judge. So seeds from 1000000000000 on draw them, and the usual checks judge the answers.
+Runs that mix two builds leave them out, since some filters on writes are refused before the upgrade.
+
+The first 200 such seeds passed, with 12,797 answers of `searchAll`, and 33,112 visits that watches and fences owed.
+Two planted bugs were each tried on the first six: a `BETWEEN` that takes only its lower end failed five, and results of `searchAll` in reverse order failed four.

@@ -26,6 +26,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: form a cluster, load it while faults and rebalancing go on, heal it, and check everything. */
@@ -43,6 +44,9 @@ public final class Simulation {
 
     /** One run in so many has consumers of the change feed. */
     private static final int ONE_FOLLOWED_IN = 3;
+
+    /** Seeds from here on have a load that is heavy on filters, unless they mix two builds. */
+    static final long FIRST_FILTERING = 1_000_000_000_000L;
 
     /** The failure is null when every check passed. */
     public record Result(
@@ -73,7 +77,8 @@ public final class Simulation {
                             seed % ONE_UPGRADE_IN == 0,
                             seed % ONE_DROPPING_IN == 3,
                             seed % ONE_DRILL_IN == 2,
-                            seed % ONE_FOLLOWED_IN == 1);
+                            seed % ONE_FOLLOWED_IN == 1,
+                            seed >= FIRST_FILTERING);
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -82,7 +87,7 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run(boolean upgrading, boolean dropping, boolean drilling, boolean followed) {
+    private void run(boolean upgrading, boolean dropping, boolean drilling, boolean followed, boolean filtering) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -128,6 +133,10 @@ public final class Simulation {
             }
         }
         Feeds feeds = new Feeds(cluster);
+        if (filtering && rollout == null) {
+            workload.startFiltering();
+            feeds.filterBy(Stream.generate(() -> workload.filter(2)).limit(8));
+        }
         if (followed) {
             feeds.start(workload.towns(), profile.durationNanos() / 2, calm);
         }

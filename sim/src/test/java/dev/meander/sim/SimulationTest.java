@@ -77,6 +77,14 @@ class SimulationTest {
     }
 
     @Test
+    void andUnderALoadOfFilters() {
+        Seeds.Summary summary = Seeds.run(Simulation.FIRST_FILTERING, SEEDS / 10, failure -> {});
+
+        assertThat(summary.failures).map(Seeds::headline).isEmpty();
+        assertThat(summary.totals.get("read.among-searches")).isPositive();
+    }
+
+    @Test
     void aSeedGivesTheSameRunWithOrWithoutATrace() {
         List<Long> fingerprints = LongStream.rangeClosed(1, 8)
                 .parallel()

@@ -7,7 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A condition on one field, which is a number or a text, or else the AND, OR or NOT of its parts.
+ * A condition on one field, which is a number or a text, or else the AND, OR or NOT of its parts. The parts
+ * of an IN or a BETWEEN are the comparisons that it stands for.
  *
  * @param operator a comparison's symbol, or a keyword of CQL2
  */
@@ -28,6 +29,18 @@ public record Clause(String field, String operator, Object value, List<Clause> p
         return new Clause("", keyword, "", parts);
     }
 
+    public static Clause in(String field, List<Object> values) {
+        return new Clause(
+                field,
+                "IN",
+                "",
+                values.stream().map(value -> new Clause(field, "=", value)).toList());
+    }
+
+    public static Clause between(String field, Object least, Object most) {
+        return new Clause(field, "BETWEEN", "", List.of(new Clause(field, ">=", least), new Clause(field, "<=", most)));
+    }
+
     public boolean isComparison() {
         return parts.isEmpty() && !operator.equals(IS_NULL);
     }
@@ -39,8 +52,8 @@ public record Clause(String field, String operator, Object value, List<Clause> p
     private int truth(Function<String, Optional<Object>> fields) {
         IntStream truths = parts.stream().mapToInt(part -> part.truth(fields));
         return switch (operator) {
-            case "AND" -> truths.min().orElseThrow();
-            case "OR" -> truths.max().orElseThrow();
+            case "AND", "BETWEEN" -> truths.min().orElseThrow();
+            case "OR", "IN" -> truths.max().orElseThrow();
             case "NOT" -> -truths.sum();
             case IS_NULL -> fields.apply(field).isEmpty() ? TRUE : FALSE;
             default -> fields.apply(field).map(this::compare).orElse(UNKNOWN);
@@ -68,7 +81,15 @@ public record Clause(String field, String operator, Object value, List<Clause> p
                 parts.stream().map(Clause::toString).collect(Collectors.joining(" " + operator + " ", "(", ")"));
             case "NOT" -> "NOT " + parts.getFirst();
             case IS_NULL -> field + " " + IS_NULL;
-            default -> field + operator + (value instanceof String ? "'" + value + "'" : value);
+            case "IN" -> parts.stream().map(Clause::literal).collect(Collectors.joining(", ", field + " IN (", ")"));
+            case "BETWEEN" ->
+                field + " BETWEEN " + parts.getFirst().literal() + " AND "
+                        + parts.getLast().literal();
+            default -> field + operator + literal();
         };
+    }
+
+    private String literal() {
+        return value instanceof String ? "'" + value + "'" : value.toString();
     }
 }

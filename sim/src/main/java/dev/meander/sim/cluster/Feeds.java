@@ -35,6 +35,9 @@ public final class Feeds {
     private final List<Follower> followers = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
 
+    private List<List<Clause>> conditions =
+            List.of(List.of(), List.of(new Clause("n", ">", 1.0)), List.of(new Clause("s", Clause.IS_NULL, "")));
+
     public Feeds(SimCluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world;
@@ -75,9 +78,13 @@ public final class Feeds {
                     search,
                     areas.stream().filter(area -> !(area instanceof Area.Box)).toList());
         }
-        List<Clause> where = world.pick(
-                List.of(List.of(), List.of(new Clause("n", ">", 1.0)), List.of(new Clause("s", Clause.IS_NULL, ""))));
+        List<Clause> where = world.pick(conditions);
         return new Watching.Terms(search.with(new Read.Terms(where, null, null)), List.of());
+    }
+
+    /** Each watch of a search that starts from now on has one of these filters. */
+    public void filterBy(Stream<Clause> filters) {
+        conditions = filters.map(List::of).toList();
     }
 
     public void stop() {

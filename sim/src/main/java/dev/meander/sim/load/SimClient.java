@@ -217,6 +217,22 @@ public final class SimClient {
         });
     }
 
+    /** Each result is checked as a search of its own. */
+    void searchAll(List<Question> questions, Runnable done) {
+        begin(() -> {
+            running += questions.size() - 1;
+            CompletableFuture<List<ReadResult<Answer>>> all =
+                    client.searchAll(questions.stream().map(SimClient::toSearch).toList());
+            IntStream.range(0, questions.size())
+                    .forEach(i -> new Reading(
+                                    questions.get(i),
+                                    Pace.EAGER,
+                                    result -> world.count("read.among-searches", result.error() == null ? 1 : 0))
+                            .once(all.thenApply(results -> results.get(i).get()), this::hits));
+            await(all, (_, _) -> done.run());
+        });
+    }
+
     void changes(Feed feed, BiConsumer<@Nullable ChangePage, @Nullable MeanderException> done) {
         begin(() -> await(client.changes(feed), (page, error) -> {
             running--;
@@ -382,7 +398,9 @@ public final class SimClient {
         Write write = change.isDelete() ? Write.delete(name.layer(), name.id()) : toPutOrPatch(change);
         write = change.unfolded ? write.unfolded() : write;
         for (Clause clause : change.details.where()) {
-            write = write.where(clause.field(), clause.operator(), clause.value());
+            write = clause.isComparison()
+                    ? write.where(clause.field(), clause.operator(), clause.value())
+                    : write.filter(clause.toString());
         }
         return switch (change.condition.kind()) {
             case NONE -> write;

@@ -47,6 +47,7 @@ public final class Workload {
     private final int maxPadding;
     private final long restNanos;
     private int fairs;
+    private boolean filtering;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -86,6 +87,11 @@ public final class Workload {
                 rest(() -> read(client));
             }
         }
+    }
+
+    /** Adds IN and BETWEEN, filters on writes, and many searches in one call. */
+    public void startFiltering() {
+        filtering = true;
     }
 
     /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
@@ -243,9 +249,22 @@ public final class Workload {
         return new Clause(field, world.pick(List.of("=", "!=", "<", "<=", ">", ">=")), valueOf(field));
     }
 
-    private Clause filter(int depth) {
+    private Clause inOrBetween(String field) {
+        return world.chance(0.5)
+                ? Clause.between(field, valueOf(field), valueOf(field))
+                : Clause.in(
+                        field,
+                        Stream.generate(() -> valueOf(field))
+                                .limit(world.between(1, 6))
+                                .toList());
+    }
+
+    public Clause filter(int depth) {
         String field = world.pick(Change.FIELDS);
         if (depth == 0 || world.chance(0.2)) {
+            if (filtering && world.chance(0.6)) {
+                return inOrBetween(field);
+            }
             return world.chance(0.2) ? new Clause(field, Clause.IS_NULL, "") : comparison(field);
         }
         return world.chance(0.25)
@@ -261,7 +280,7 @@ public final class Workload {
             default -> Condition.NONE;
         };
         long ttlMillis = world.chance(0.15) ? shortLife() : world.chance(0.1) ? Details.LASTING_MILLIS : 0;
-        List<Clause> where = where(0.15);
+        List<Clause> where = filtering && world.chance(0.4) ? List.of(filter(2)) : where(0.15);
         if (world.chance(0.3)) {
             return patch(name, world.pick(towns), condition, ttlMillis, where);
         }
@@ -280,6 +299,15 @@ public final class Workload {
     }
 
     private void read(SimClient client) {
+        if (filtering && world.chance(0.03)) {
+            // Now and then more than the client runs at once.
+            List<Question> questions = Stream.generate(this::question)
+                    .filter(question -> question.kind() == Kind.SEARCH)
+                    .limit(world.chance(0.1) ? 80 : world.between(1, 8))
+                    .toList();
+            client.searchAll(questions, () -> rest(() -> read(client)));
+            return;
+        }
         if (world.chance(0.04)) {
             List<Name> names = Stream.generate(() -> world.pick(world.chance(0.5) ? bouncers : drifters).name)
                     .limit(world.between(1, 30))
@@ -323,7 +351,7 @@ public final class Workload {
         boolean values = world.chance(0.85);
         Area area = world.chance(0.12) ? town.box() : world.chance(0.12) ? town.shape() : town.circle();
         Terms terms = new Terms(
-                world.chance(0.2) ? List.of(filter(3)) : where(0.3),
+                world.chance(filtering ? 0.6 : 0.2) ? List.of(filter(3)) : where(0.3),
                 area instanceof Area.Circle ? null : town.place(),
                 null);
         int roll = world.random().nextInt(100);
