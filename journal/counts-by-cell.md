@@ -55,3 +55,19 @@ Nine grids, each with a known total, were asked in turn for four minutes. Meanwh
 
 All 3,936 grids were right, and none failed. 3,926 came from sums, with 53,970 records undone and 20,969 second rows left out, so the corrections were needed and used.
 At rest, 269 grids and tiles at the poles and the antimeridian agreed with the items binned by another program.
+
+## In MapLibre
+
+The manual's snippet had no record of ever being run. We ran it with only the port changed: maplibre-gl 6.24.0, an empty style, headless Chromium 156 with software WebGL, and a page of another origin.
+Behind `meander gateway --cors-origin` were three servers with 50,000 items, spread normally around Berlin. The points are those of `queryRenderedFeatures` in 1000 by 700 pixels.
+
+| Zoom | Items in view, by the imported file | Rendered |
+|---|---|---|
+| 0, 4, 8, 9.5 | 50,000 | 1, 4, 149 and 498 points, whose counts add up to 50,000 each time |
+| 14, 16.5, 18 | 1,934, 61, 4 | All of those, once each, and 23, 2 and 1 from outside, since a circle counts if it reaches into the view |
+
+Single items had the right field, and lay within 0.25 m of their places. A screenshot at zoom 9.5 shows the cloud with larger dots in the middle, and no seam. A page of an origin that was not named got "Failed to fetch" and drew nothing.
+The product needed no change. The manual now says that the map must have loaded first.
+
+The first try drew nothing, through our own file server: MapLibre asks for its worker with `?v=6.24.0` after the name.
+`LiveMapTest` now runs the snippet out of the manual, on 3,000 items.

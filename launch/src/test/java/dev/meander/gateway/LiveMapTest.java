@@ -2,16 +2,21 @@ package dev.meander.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
+import dev.meander.net.Security;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -40,6 +45,7 @@ class LiveMapTest {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(Rig.program("chromium").toFile())
                 .addArguments("--headless", "--disable-gpu", "--no-first-run", "--window-size=1400,900")
+                .addArguments("--enable-unsafe-swiftshader") // WebGL in software.
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
@@ -263,6 +269,57 @@ class LiveMapTest {
             // Empties the log of these refusals.
             browser.manage().logs().get("browser");
         }
+    }
+
+    @Test
+    void theManualsSnippetDrawsEveryItemInMapLibreOnANamedSite(Rig rig) throws IOException {
+        Path library = Path.of("src/test/node/node_modules/maplibre-gl/dist").toAbsolutePath();
+        assumeTrue(Files.exists(library), "run npm ci in launch/src/test/node first");
+        HttpServer site = SimpleFileServer.createFileServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), library, SimpleFileServer.OutputLevel.NONE);
+        // The file server knows no type for .mjs.
+        for (String name : List.of("maplibre-gl.mjs", "maplibre-gl-shared.mjs", "maplibre-gl-worker.mjs")) {
+            String script = Files.readString(library.resolve(name));
+            site.createContext("/" + name, HttpHandlers.of(200, Headers.of("Content-Type", "text/javascript"), script));
+        }
+        site.start();
+        String origin = "http://localhost:" + site.getAddress().getPort();
+        GatewayConfig config = new GatewayConfig(rig.cluster.addresses(), "127.0.0.1:0", null, 1, Security.none());
+        try (Gateway gateway = Gateway.start(config.withCorsOrigins(List.of(origin)))) {
+            Rig.fill(rig.client, "maplibre", 3000, 10, -151, "");
+            String snippet = Files.readString(Path.of("../docs/tiles.md"))
+                    .replaceFirst("(?s).*```js\n(.*?)```.*", "$1")
+                    .replace("http://localhost:7400", new Http(gateway).base())
+                    .replace("bikes", "maplibre");
+
+            browser.get(origin);
+            assertThat(drawnInMapLibre(snippet, 4)).isEqualTo("3000 in cells, 0 items, 0 ids");
+            assertThat(drawnInMapLibre(snippet, 10)).isEqualTo("0 in cells, 3000 items, 3000 ids");
+            browser.get(origin.replace("localhost", "127.0.0.1"));
+            assertThat(drawnInMapLibre(snippet, 4)).contains("Failed to fetch");
+        } finally {
+            site.stop(0);
+            browser.get("about:blank");
+            browser.manage().logs().get("browser");
+        }
+    }
+
+    /** What the map has rendered once it is idle, or its first error. */
+    private static String drawnInMapLibre(String snippet, int zoom) {
+        return (String) browser.executeScript("""
+                const [snippet, zoom] = arguments;
+                const {Map} = await import('/maplibre-gl.mjs');
+                document.body.innerHTML = '<div id=map style="width: 1600px; height: 1600px"></div>';
+                const map = new Map({container: 'map', center: [-150.5, 10.5], zoom, style: {version: 8, sources: {}, layers: []}});
+                await map.once('idle');
+                new Function('map', snippet)(map);
+                const {error} = await Promise.race([map.once('idle'), map.once('error')]);
+                const points = map.queryRenderedFeatures().map(point => point.properties);
+                map.remove();
+                const ids = points.flatMap(point => point.id ?? []);
+                const counted = points.reduce((sum, point) => sum + (point.count ?? 0), 0);
+                return error?.message ?? `${counted} in cells, ${ids.length} items, ${new Set(ids).size} ids`;
+                """, snippet, zoom);
     }
 
     private static String text(String selector) {
