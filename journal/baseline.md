@@ -51,3 +51,18 @@ T is a time-out, as which a failed call counts. "Withheld" is how long the cores
 CPU is divided by all operations, failed ones too, so it compares only where none failed. The second run of 0.5.0 was the slowest at the higher rates, though little was withheld. The cause is not known.
 
 We had guessed that the baseline would carry 36,000 a second. It did so in one run of three.
+So both ran again at half of that, in turns, on new clusters. No call failed, and no answer was wrong.
+
+| At 18,000 a second | The baseline | 0.5.0 |
+|---|---|---|
+| Withheld, s; for 0.5.0, with 100 s of other trials afterwards | 0, 11, 1 | 3, **261**, 10 |
+| Starting and loading, s | 76, 62, 67 | 29, 28, 27 |
+| Query p50, ms | 0.43, 0.76, 0.39 | 0.41, 0.68, 0.38 |
+| Query p99, ms | 4.9, 11.9, 2.2 | 1.5, 3.7, 1.5 |
+| Write p50, ms | 3.0, 6.6, 2.5 | **5.6, 9.7, 6.7** |
+| Write p99, ms | 178, 94, 61 | 14, **141**, 32 |
+| Server µs an operation | 175, 172, 168 | **295, 301, 226** |
+| Client µs | 58, 59, 57 | **116, 137, 107** |
+
+Of the rates tried, the highest with no failure in any run was 18,000 for the baseline and 180,000 for 0.5.0. At the rate that both carry, 0.5.0 has the shorter tails,
+but by the medians it takes 1.7 times the server CPU and twice the client CPU, and a typical write takes twice as long.

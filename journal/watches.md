@@ -71,6 +71,24 @@ So 80,000 a second was **not reached live**: the writes did not get that far. A 
 
 Matching alone is fast enough. With the writes over, a call that resumed before a million far moves gave their 2.1 million events in 10.9, 9.1 and 8.2 s. That is 92,000 to 122,000 moves a second. Those events were only counted.
 
+### On 32 idle cores
+
+Three runs of 9f5f40d0 on [the busy scene's cluster](../docs/performance.md#the-main-job), with `--duration 15`. The watches ran beside the peak mix at 108,000 a second, and then the fences alone. No call failed, and no event was missing or wrong.
+
+| | The runs, in order |
+|---|---|
+| Time that the host withheld, s | 3, **261**, 10 |
+| 10,000 watches, 5,000 moves a second: their start, s | 11.0, 12.6, 10.9 |
+| Event p99, ms | 11.5, 13.3, 10.9 |
+| The mix beside them: query p99, ms | 3.1, 8.2, 3.0 |
+| Its write p50; p99, ms | 43, 67, 46; 88, 285, 96 |
+| A million fences, 80,000 moves a second offered: their start, s | 5.3, 5.8, 5.2 |
+| Moves a second | 67,897, 58,692, 68,771 |
+| Event p50; p99, s | 0.80, 0.64, 0.63; 1.19, 1.02, 0.88 |
+
+In other runs, without watches, that build's write p50 was 13, 21 and 11 ms. Those had a longer warm-up and did not take turns with these, so the watches are only a suspect.
+An event's delay counts from its write's acknowledgement, so slower writes may flatter it.
+
 ## What went wrong
 
 - **The benchmark's reader was blamed first** for the lag, since it took a whole core. The cause showed in a log of rounds: under load even an empty one took 60 ms. A server holds 4 MiB of history in memory, a fifth of a second at this rate. Beyond that it read
