@@ -226,9 +226,10 @@ class OutageScenarioTest {
     }
 
     /** Its partner reaches them, and so must take over. */
-    @Test
-    void writesGoOnThoughTheirLeaderReachesTooFewServers() {
-        start(1, 24);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void writesGoOnThoughTheirLeaderReachesTooFewServers(long seed) {
+        start(seed, 24);
         writing = false;
         Point place = stage.town.place();
         Key key = Stage.key(bike(ITEMS), place);
