@@ -1,0 +1,48 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Result;
+import dev.meander.testkit.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** An answer that fits one reply, from many small ranges, with the shortest retention. */
+class ColdRangesScenarioTest {
+    private static final int ITEMS = 300;
+
+    private final Stage stage =
+            new Stage(1, 3, Map.of("memory.mb", "4", "range.max-items", "7", "notes.retention-ms", "1000"));
+
+    @Test
+    void aSearchOfManyColdRangesEndsWithinTheRetention() {
+        for (int i = 0; i < ITEMS; i++) {
+            Edit edit = new Edit(Stage.bike(i), stage.town.place(), 2000, Condition.NONE);
+            assertThat(stage.client.writeNow(edit).error()).isNull();
+        }
+        stage.rest();
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 20 * MILLIS);
+        Question search = Question.search(stage.town.whole());
+        findsAll(search);
+
+        // No memory is left for rows.
+        stage.cluster.machines.forEach(machine -> machine.drive.indexBytes = 8_000_000);
+        stage.world.runFor(10 * SECONDS);
+
+        findsAll(Question.export(List.of()));
+        KnownIssue.shows("keeps its notes of moves", () -> findsAll(search));
+    }
+
+    private void findsAll(Question question) {
+        Result result = stage.cluster.addClient(UnaryOperator.identity()).readNow(question);
+        assertThat(result.error()).isNull();
+        assertThat(result.hits()).hasSize(ITEMS);
+    }
+}
