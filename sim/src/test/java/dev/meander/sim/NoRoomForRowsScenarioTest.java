@@ -1,0 +1,83 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.sim.check.Area;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Clause;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.check.Read.Terms;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.sim.load.SimClient.Result;
+import dev.meander.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One read from the disk fills all the memory that the indexes leave, so reads go one at a time, with pauses. */
+class NoRoomForRowsScenarioTest {
+    private static final long ALL_MEMORY = 1 << 20;
+    private static final Duration SHORT = Duration.ofMillis(200);
+    private static final double STRIP_DEGREES = 0.0015;
+
+    /** For each server, as many requests as one long answer may have there. */
+    private static final int STRIPS = 3 * 4;
+
+    @Test
+    void theUsualTimeoutIsEnoughWhileReadsHaveNoRoom() {
+        assertServed(searchStrips(ALL_MEMORY, Duration.ofSeconds(10)));
+    }
+
+    @Test
+    void aShortTimeoutIsEnoughWhileReadsHaveRoom() {
+        assertServed(searchStrips(0, SHORT));
+    }
+
+    @Test
+    void aShortTimeoutIsEnoughWhileReadsHaveNoRoom() {
+        List<Result> results = searchStrips(ALL_MEMORY, SHORT);
+
+        KnownIssue.shows("none has served this call", () -> assertServed(results));
+    }
+
+    private static void assertServed(List<Result> results) {
+        assertThat(results).extracting(Result::error).containsOnlyNulls();
+    }
+
+    /** No item matches, so each request takes all its rounds. */
+    private static List<Result> searchStrips(long indexBytes, Duration timeout) {
+        Stage stage = new Stage(1, 3, Map.of("memory.mb", "1", "reads.followers", "0"));
+        for (int i = 0; i < 100; i++) {
+            Edit edit = new Edit(bike(i), stage.town.place(), 40_000, Condition.NONE);
+            assertThat(stage.client.writeNow(edit).saved()).isTrue();
+        }
+        stage.rest();
+        for (Machine server : stage.cluster.machines) {
+            server.drive.indexBytes = indexBytes;
+            server.drive.syncNanos = 7 * MILLIS;
+        }
+        SimClient reader = stage.cluster.addClient(options -> options.withTimeout(timeout));
+        stage.world.runFor(10 * SECONDS);
+
+        Point centre = stage.town.whole().centre();
+        Terms unmet = new Terms(List.of(new Clause("s", "=", "red")), null, null);
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < STRIPS; i++) {
+            double south = centre.lat() + (i - STRIPS / 2.0) * STRIP_DEGREES;
+            Area strip = new Area.Box(south, centre.lon() - 1, south + STRIP_DEGREES, centre.lon() + 1);
+            reader.read(Question.search(strip).with(unmet), Pace.EAGER, results::add);
+        }
+        stage.cluster.await("the searches", 30, () -> results.size() == STRIPS);
+        var _ = stage.cluster.history.check();
+        return results;
+    }
+}
