@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -331,6 +335,69 @@ class OutageScenarioTest {
                 () -> !stage.cluster.holders(stage.cluster.rangeOf(key)).contains(all.get(2)));
         losePower(List.of(target), 0);
         assertServesWithout(all.subList(0, 1));
+    }
+
+    /** The survivors' disks still count the emptied server, so that the dead and one more are four of seven. */
+    @Test
+    void aLossOfPowerJustAsADeadServerWasEmptiedNeedsOneVouch() {
+        List<Machine> dead = emptyOneOfSevenAndLosePower(0, false);
+        Throwable error = errorAfterAStartWithout(dead);
+        KnownIssue.shows("meander vouch", () -> assertThat(error).isNull());
+        Vouches.giveToAll(stage.cluster);
+        assertServesWithout(dead);
+    }
+
+    /** Their disks count the emptied server and not yet its successor, so that only three of six run. */
+    @Test
+    void aLossOfPowerJustAsADeadServerWasEmptiedOntoASpareLeavesNoQuorum() {
+        List<Machine> dead = emptyOneOfSevenAndLosePower(0, true);
+        var _ = errorAfterAStartWithout(dead);
+        Vouches.giveToAll(stage.cluster);
+        Throwable error = errorAfterAStartWithout(dead);
+        KnownIssue.shows("no more than half", () -> assertThat(error).isNull());
+        // The one that returns has never had a part in that move.
+        assertServesWithout(List.of(dead.getFirst(), dead.getLast()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossOfPowerSoonAfterADeadServerWasEmptiedEndsUnaided(boolean ontoASpare) {
+        assertServesWithout(emptyOneOfSevenAndLosePower(3000, ontoASpare));
+    }
+
+    private @Nullable Throwable errorAfterAStartWithout(List<Machine> dead) {
+        stage.cluster.machines.stream()
+                .filter(machine -> !machine.up() && !dead.contains(machine))
+                .forEach(Machine::start);
+        stage.world.runFor(30 * SECONDS);
+        return stage.client.readNow(Question.export(List.of())).error();
+    }
+
+    /** Returns two servers that share no range, and the emptied one. A spare held nothing before. */
+    private List<Machine> emptyOneOfSevenAndLosePower(long gapMillis, boolean ontoASpare) {
+        stage = new Stage(1, 7, new Settings(Map.of("repair.after-ms", "600000")), machine -> machine.setZone("a"));
+        stage.populate(ITEMS);
+        stage.rest();
+        List<Machine> all = stage.cluster.machines;
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.placeHomes(List.of(all.get(0), all.get(1), all.get(4)));
+        stage.place(Key.CONTROL, List.of(all.get(0), all.get(2), all.get(5)));
+        List<Machine> ground = List.of(all.get(0), all.get(3), all.get(4));
+        if (!ontoASpare) {
+            stage.place(bike(0).stored().homeKey(), ground);
+        }
+        stage.cluster
+                .ranges(Span.GROUND)
+                .forEach(range -> stage.place(Wire.span(range).start(), ground));
+        Key key = Stage.key(bike(0), stage.town.place());
+        stage.place(key, List.of(all.get(0), all.get(6), all.get(4)));
+        stage.world.runFor(5 * SECONDS);
+        stage.place(key, ground);
+        stage.world.runFor(gapMillis * MILLIS);
+        losePower(all, 0);
+        stage.cluster.network.setCensor(message -> message);
+        return all.subList(4, 7);
     }
 
     /** The others would know no more if the two sides had gone on, and every machine but the dead had then been set back. */

@@ -1,0 +1,30 @@
+# A server that was just emptied still counts after a loss of power
+
+**Open.** It costs availability, and no data or answer.
+
+**Found by** seed 9302397 on 66eafd35: "waited 18 s for every range to be led". The seed still fails.
+
+**What happened.** Seven servers, no zones. A drain took n6's last replica, and 85 ms later all lost power. n3, n4 and n6 stayed dead. n1 and n2 waited for them, and asked for `meander vouch`.
+
+**Cause.** A starting server waits if it and the silent servers are a quorum, since they could have recorded a pair that no survivor knows of. The servers and the check counted different quorums.
+
+| | Counts | The dead and one more |
+|---|---|---|
+| The check, `SiteOutage` | The holders in the newest descriptors in any server's memory | Three of six: no quorum, so it gives no `vouch` |
+| The survivors | The holders in their saved descriptors, in which the move is unfinished | Four of seven: a quorum, so they wait |
+
+The wait is warranted: up to the outage, no server had announced any recorders but the seven. With one `vouch --all` added, every range is led 15 s after the start, and the seed passes all checks.
+Neither the servers' rule nor the check changed between c25424ec and 66eafd35.
+
+**A wrong guess.** One range showed a joint configuration with two dead old voters, as if it had lost its majority. That was only its applied descriptor. Both survivors had logged the end of the move.
+
+**A worse form** turned up in the scenario. If the last replica went to a server that held none, the saved descriptors count the emptied server and not yet the new one. Three of six run, and `vouch` does not help.
+That ends when a dead server returns. In this layout it also ended after a minute, when the control range replaced its dead voter, which held nothing else.
+
+| Option | Why not now |
+|---|---|
+| Count the holders in logged memberships too | It must not shrink the quorum: an entry may be uncommitted, and reports went to the old recorders. It changes the argument for safety. |
+| Have the check decide on `vouch` by the saved holders, as it already chooses the dead | It matches "When a server waits" in the guarantees, but asks less of the servers, so it needs a review of its own. |
+
+**Tests.** In `OutageScenarioTest`, `aLossOfPowerJustAsADeadServerWasEmptiedNeedsOneVouch` and `aLossOfPowerJustAsADeadServerWasEmptiedOntoASpareLeavesNoQuorum` show the two forms as known issues.
+`aLossOfPowerSoonAfterADeadServerWasEmptiedEndsUnaided` shows that both are over 3 s after the move.
