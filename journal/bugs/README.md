@@ -10,6 +10,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A gateway never found the servers that had joined since its last poll](a-client-missed-new-servers.md)
 - [A gateway that ran through a restore from snapshots failed for good](a-client-outlived-a-restore-and-failed-for-good.md)
 - [A cold answer timed out as it came](a-cold-answer-timed-out-as-it-came.md)
+- [With no room for rows, one part of a cold answer outlasts a short timeout](a-cold-part-outlasts-a-short-timeout.md)
 - [A write met a conflict that its item had never been in](a-conflict-for-a-deleted-item.md)
 - [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
@@ -83,6 +84,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [The restart of a zone failed the searches that were running](a-zones-restart-failed-streams.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
+- [A server that was just emptied still counts after a loss of power](an-emptied-server-still-counts.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
@@ -98,6 +100,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Items were deleted early when most wall clocks leapt ahead](clocks-that-leap-delete-early.md)
 - [Disks restored from copies 20 ms apart passed as healthy, and an item stayed at two places](close-copies-pass-as-healthy.md)
 - [Beyond memory, a page read everything before its cursor](cold-page-reads-all-before-it.md)
+- [Cold ranges are searched one by one](cold-ranges-are-searched-one-by-one.md)
 - [`--cluster DIR` ran on whichever cluster had its ports](command-runs-on-other-local-cluster.md)
 - [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
 - [Commands for a copy of a local cluster's folder acted on the original](copied-local-cluster-acts-on-original.md)
