@@ -515,3 +515,45 @@ at 48 and **missed at 400, with 29%** (44% for each core). There the failures na
 **1,000 real servers have not served the peak.** At 580f519 they formed a cluster within 15 s, and then failed to lay out an import. That failure was
 [reproduced and cured in the simulator](slow-control.md), but not tried again on machines. [The simulated thousand](simulated-scale.md) has the control range's cost, and
 [the journal](scale.md) the earlier and failed runs. On one busy machine, at f69473f, 100 server processes formed a cluster in 25 s on ten cores, and an idle one was ready in 1.3 to 1.5 s.
+
+## Late builds of 0.5.0
+
+The scenes and the method are those of [the release](../docs/performance.md#the-main-job). The busy scene's build is 213f73f4.
+
+| | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| Withheld, s | Under 13, under 13, **620** | The same | |
+| At 108,000: query p50, ms | 2.03, 1.92, 3.57 | 0.55, 0.51, 2.35 | 0.5: narrowly **missed** |
+| Query p99, ms | 11.9, 8.8, 20.9 | 2.8, 2.2, 15.8 | 3: met in these two quiet runs |
+| Write p50, ms | 24, 21, 59 | 14, 11, 56 | 5: **missed** |
+| Write p99, ms | 176, 65, 293 | 44, 32, 153 | 15: **missed** |
+| Server µs | 81, 73, 84 | **124, 115, 105** | |
+| Client µs | 34, 33, 40 | **61, 62, 48** | |
+| At 180,000: failed calls | 0, 0, 109,687 | 0, 0, 0 | |
+| Query p99, ms | 12.2, 11.2, T | 6.1, 5.2, 11.3 | 10 at 360,000: **missed** |
+| Server µs | 65, 64, 68 | **83, 81, 77** | 35: **missed** |
+| Client µs | 32, 32, 40 | **41, 42, 39** | 18: **missed** |
+| At 240,000: failed calls | 0, 32,324, 1.3 million | 13,791, 0, 911,905 | |
+| Query p99, ms | 31, T, T | 111, 27, T | |
+| Server µs | 64, 65, 69 | 68, 68, 71 | |
+
+The stadium's build is 9f5f40d0. Its figures cover all 90 s, the crowd's arrival included.
+
+| Stadium | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| Withheld, s | **437**, 3, 1 | **172**, 3, 11 | |
+| Failed calls | 0, 0, 0 | **1,841**, 0, 0 | None: **missed** in one |
+| Query p50, ms | 2.77, 2.37, 2.34 | 0.80, 0.49, 0.51 | |
+| Query p99, ms | 14.7, 11.2, 10.7 | 6.6, 5.3, 3.8 | 1.2 times the thin scene's: **missed** |
+| The same at the stadium | 30.5, 24.3, 23.4 | 17.0, 10.7, 7.5 | Twice the thin scene's: **missed** |
+| Write p50, ms | 67, 40, 36 | **97, 50, 56** | |
+| Write p99, ms | 301, 174, 358 | **1,409, 733**, 245 | |
+| Write p99.9, ms | 528, 297, 836 | **2,146, 1,130**, 446 | |
+| Server µs | 406, 423, 432 | 369, 374, 374 | |
+| Client µs | 51, 48, 48 | **67, 68, 69** | |
+| Servers that a search of 1 km asks, with witnesses: mean | 2.86, 2.82, 2.81 | 2.54, 2.55, 2.51 | |
+| The same, p99 | 22, 20, 20 | 9, 9, 7 | 7: **missed** in two |
+| Replicas moved | 204, 168, 135 | 27, 20, 15 | |
+| Of those, in the last 20 s | 27, 6, 1 | 13, 6, 7 | None: **missed** |
+
+**At the stadium, 0.5.0 searches faster than 0.4.0 and moves far fewer replicas, but its writes wait longer.** In its spoilt run calls failed, which they did not in that of 0.4.0.

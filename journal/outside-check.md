@@ -491,7 +491,7 @@ No run lost a write or gave a wrong answer. The load is light, at about 200 save
 
 Seed 1 shared its cores with three other clusters, at a load of over 100. Its last audit was right once the load had stopped. In seed 4 the recorder compared a drop's version in Java with that over HTTP, which gives none. It no longer does.
 
-### The final commit
+### The first candidate
 
 6728f779 ran once, on 20 cores of a 32-core machine, in three lanes side by side. That took 753 s.
 
@@ -519,3 +519,28 @@ It then ran out of time in its probes, which go one after another and all succee
 | A deep page | It used another search's cursor. | Held |
 | An interrupted restore | It read the progress from a count, which now fails until the restore is complete. | Held |
 | Two with full disks, and fading power | Calls were refused as overloaded or timed out, most likely for lack of cores. | Each held in a second run, unchanged, with less beside it. |
+
+### After the last fixes
+
+More fixes followed, and the product's last code is 66eafd35. Another model that wrote none of it built a new recorder. That also judges bulk loads and Redis pipelines, but not tiles, nor TLS under load. These runs shared one machine, whose load was about 45 on 32 cores.
+
+| Part | Result |
+|---|---|
+| The recorder: 12 servers, 32 faults | Held, over 30,563 saved writes, 18,880 reads, 8,510 pipelined commands and 189,974 events. It caught all 1,163 planted errors. |
+| Six servers of 0.4.0 rolled and upgraded under load | None of 50,231 calls failed. |
+| Folders of the three releases, killed mid-write; both backups; grants | Held |
+| `meander check`, with all 35 faults divided among three runs | Six promises held in all. **Promise 4 was violated in two runs**, 41 and 3 times. |
+| 10,000 seeds from 9300000 | **Six failed**, none with a loss or a wrong answer. |
+| The 85 scripts | 73 exited with 0. Four lacked a program, an old build or a loop mount. Seven are of the kinds that need adapting, as above, and were not adapted again. One shows the [wait of two servers that die together](../docs/guarantees.md#when-a-server-waits). |
+
+The violations that `meander check` printed are writes that ended 1 to 2 s after their timeout of 3 s. In the records, every call that late ended in the 13th or 14th second, before any fault, while all the JVMs were cold.
+The two runs had been tried once before, and were cut off by our own time limit as they read back. Those records have 3 and 9 such calls, in the same second. All faults had held on 681b302d. The rule was left as it is.
+
+| Seed | Failure |
+|---|---|
+| 9301770 | [A cold part outlasts a short timeout](bugs/a-cold-part-outlasts-a-short-timeout.md) |
+| 9302281 | [Cold ranges are searched one by one](bugs/cold-ranges-are-searched-one-by-one.md) |
+| 9302397 | [An emptied server still counts](bugs/an-emptied-server-still-counts.md) |
+| 9308440 | A feed was `unavailable` after the faults had ended. Not traced. |
+| 9308840 | The cluster version rose while the roster listed a server of the old build. That server had lost its disk, and had yet to join again. Not traced further. |
+| 9309513 | A call was `unavailable` under rebalancing alone: "the range is not on this server". Not traced. |
