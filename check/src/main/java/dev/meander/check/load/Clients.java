@@ -266,12 +266,15 @@ public final class Clients implements AutoCloseable {
 
     private Write write(Change change, Role role, Door door) {
         long start = recorder.now();
+        // This thread is virtual, and may wait seconds for a carrier after the write has ended.
+        CompletableFuture<Long> end = new CompletableFuture<>();
         Write write;
         try {
-            Saved saved = door.write(change);
-            write = new Write(change, ended(role, door, start, true, null), saved.version(), saved.existed());
+            Saved saved = door.write(change, () -> end.complete(recorder.now()));
+            Call call = ended(role, door, start, end.getNow(recorder.now()), true, null);
+            write = new Write(change, call, saved.version(), saved.existed());
         } catch (MeanderException e) {
-            write = new Write(change, ended(role, door, start, true, e), 0, null);
+            write = new Write(change, ended(role, door, start, end.getNow(recorder.now()), true, e), 0, null);
         }
         recorder.add(write);
         return write;
@@ -304,11 +307,16 @@ public final class Clients implements AutoCloseable {
     }
 
     private Call ended(Role role, Door door, long start, boolean bounded, @Nullable MeanderException failure) {
+        return ended(role, door, start, recorder.now(), bounded, failure);
+    }
+
+    private static Call ended(
+            Role role, Door door, long start, long end, boolean bounded, @Nullable MeanderException failure) {
         return new Call(
                 role,
                 door instanceof HttpDoor,
                 start,
-                recorder.now(),
+                end,
                 bounded ? door.timeout().toNanos() : 0,
                 failure == null ? Event.OK : failure.code().label(),
                 failure == null ? "" : String.valueOf(failure.getMessage()));

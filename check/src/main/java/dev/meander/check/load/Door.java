@@ -31,7 +31,8 @@ interface Door extends AutoCloseable {
         boolean told(@Nullable Crossing event, String cursor);
     }
 
-    Saved write(Change change);
+    /** @param onEnd is run as the write ends, by a door that learns of that before its caller wakes */
+    Saved write(Change change, Runnable onEnd);
 
     Rows read(Query query);
 

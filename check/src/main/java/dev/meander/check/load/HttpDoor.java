@@ -57,7 +57,7 @@ final class HttpDoor implements Door {
     }
 
     @Override
-    public Saved write(Change change) {
+    public Saved write(Change change, Runnable onEnd) {
         Extras extras = change.extras();
         List<String> parameters = conditions(extras.where());
         switch (change.condition()) {

@@ -38,14 +38,22 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Calls through the Java client. */
 record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     @Override
-    public Saved write(Change change) {
-        Outcome outcome = client.write(request(change));
-        return new Saved(outcome.version(), outcome.existed());
+    public Saved write(Change change, Runnable onEnd) {
+        try {
+            Outcome outcome = client.async()
+                    .write(request(change))
+                    .whenComplete((_, _) -> onEnd.run())
+                    .join();
+            return new Saved(outcome.version(), outcome.existed());
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof MeanderException error ? error : e;
+        }
     }
 
     List<Outcome> batch(List<Change> changes) {
