@@ -536,8 +536,8 @@ More fixes followed, and the product's last code is 66eafd35. Another model that
 The violations that `meander check` printed are writes that ended 1 to 2 s after their timeout of 3 s. In the records, every call that late ended in the 13th or 14th second, before any fault, while all the JVMs were cold.
 The two runs had been tried once before, and were cut off by our own time limit as they read back. Those records have 3 and 9 such calls, in the same second. All faults had held on 681b302d.
 
-**The check was timing its own threads.** It read the clock once a write's caller woke, and those callers are virtual threads, which share a few carriers with the proxies and the cold HTTP client.
-We ran it ten times on two or three cores, and also read the clock as the client completed each write. By the callers' clock 1,136 writes were over a second late, by up to 4.5 s. By the client's, 7 were, all in one run on two cores.
+**The check was mostly timing its own threads.** It read the clock once a write's caller woke, and those callers are virtual threads, which share a few carriers with the proxies and the cold HTTP client.
+We ran it ten times on two or three cores, and also read the clock as the client completed each write. By the callers' clock 1,136 writes were over a second late, by up to 4.5 s. By the client's, 7 were, all in one run on two cores, and those are not explained.
 A Java write now ends when the client completes it. The limit is the same, and the rules on what a later read must show get stricter. Reads are still timed by their callers: on three cores, 18 were that late beside 276 writes.
 
 | Seed | Failure |

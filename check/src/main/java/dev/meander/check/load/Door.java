@@ -31,7 +31,7 @@ interface Door extends AutoCloseable {
         boolean told(@Nullable Crossing event, String cursor);
     }
 
-    /** @param onEnd is run as the write ends, by a door that learns of that before its caller wakes */
+    /** Runs {@code onEnd} as the write ends, if this door learns of that before its caller wakes. */
     Saved write(Change change, Runnable onEnd);
 
     Rows read(Query query);
