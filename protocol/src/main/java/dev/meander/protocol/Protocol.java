@@ -3,18 +3,24 @@ package dev.meander.protocol;
 /** The two things that are versioned apart, and what this build has of each. docs/upgrades.md says how they change. */
 public enum Protocol {
     /** What clients and gateways ask of servers. Each link agrees on its own version. */
-    CLIENT("the client protocol", new Versions(2, 3)),
+    CLIENT("the client protocol", new Versions(3, 4)),
     /** What servers tell each other, log and save. A cluster uses one version at a time, its <em>cluster version</em>. */
-    SERVERS("the servers' protocol", new Versions(2, 3));
+    SERVERS("the servers' protocol", new Versions(3, 4));
 
     /** This build's name, for people. Nothing is decided by it. */
-    public static final String RELEASE = "0.5.0";
+    public static final String RELEASE = "0.6.0";
 
     /**
      * The version, of both protocols, that release 0.5.0 adds. Code that runs only below it serves a cluster that is still
      * being upgraded from 0.4.0, and is deleted when this becomes the oldest version.
      */
     public static final int SINCE_0_5 = 3;
+
+    /**
+     * The version, of both protocols, that release 0.6.0 adds. Code that runs only below it serves a cluster that is still
+     * being upgraded from 0.5.0, and is deleted when this becomes the oldest version.
+     */
+    public static final int SINCE_0_6 = 4;
 
     public final String label;
 

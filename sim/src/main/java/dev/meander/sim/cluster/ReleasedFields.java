@@ -29,7 +29,7 @@ public final class ReleasedFields {
         ImmutableSetMultimap.Builder<String, String> known = ImmutableSetMultimap.builder();
         try {
             for (String line :
-                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.4.0.txt"), UTF_8)) {
+                    Resources.readLines(Resources.getResource(ReleasedFields.class, "fields-0.5.0.txt"), UTF_8)) {
                 List<String> words = Splitter.on(' ').splitToList(line);
                 known.putAll("meander." + words.getFirst(), words.subList(1, words.size()));
             }
@@ -41,8 +41,7 @@ public final class ReleasedFields {
 
     /** Of a message that is sent while the cluster version is still the old one. */
     public static void check(Message message, boolean fromClient) {
-        // A feed is a new feature, which both builds refuse until the switch.
-        if (fromClient && !message.hasHistory()) {
+        if (fromClient) {
             walk(message, true);
         } else if (message.hasPeer()) {
             walk(message.getPeer(), false);
