@@ -47,6 +47,17 @@ class NettyRuntimeTest {
     }
 
     @Test
+    void aThreadThatStartsLaterHasTheSameClock() throws Exception {
+        try (NettyRuntime first = NettyRuntime.start("first", Security.none(), thrown -> {})) {
+            Thread.sleep(200);
+            long before = first.nanos();
+            try (NettyRuntime second = NettyRuntime.start("second", Security.none(), thrown -> {})) {
+                assertThat(second.nanos()).isBetween(before, first.nanos());
+            }
+        }
+    }
+
+    @Test
     void messagesOfEverySizeComeBackInOrder() throws Exception {
         server.onMessage = Link::send;
         Link link = client.open(server.listen());

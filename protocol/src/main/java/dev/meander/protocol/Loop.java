@@ -14,7 +14,10 @@ import java.util.random.RandomGenerator;
  * threads.
  */
 public interface Loop extends Executor {
-    /** Monotonic and never negative. It runs while the process is paused, but may stop while the whole machine is. */
+    /**
+     * Monotonic, never negative, and the same on all loops of a process, so its readings may pass between them. It runs while
+     * the process is paused, but may stop while the whole machine is.
+     */
     long nanos();
 
     /** Equal for all loops on one machine, and never 0. */
