@@ -275,7 +275,7 @@ public final class Attributes {
         return Long.compare(whole(one, at), whole(other, otherAt));
     }
 
-    static boolean isLong(byte[] bytes, int at) {
+    private static boolean isLong(byte[] bytes, int at) {
         return tag(bytes, at) == LONG;
     }
 

@@ -18,7 +18,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +57,6 @@ public final class Calls {
 
     private record Call(long id, Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply)
             implements Comparable<Call> {
-        Call mappingReply(UnaryOperator<Message> mapping) {
-            return new Call(id, connection, cluster, deadlineNanos, reply -> onReply.accept(mapping.apply(reply)));
-        }
-
         @Override
         public int compareTo(Call other) {
             int order = Long.compare(deadlineNanos, other.deadlineNanos);
@@ -365,18 +360,11 @@ public final class Calls {
                     .build();
             introduced |= cluster != 0;
             if (open) {
-                send(message);
+                link.send(message);
             } else {
                 unsent.add(copyOf(message));
             }
             return true;
-        }
-
-        private void send(Message message) {
-            if (OldFields.widens(link, message)) {
-                calls.computeIfPresent(message.getCall(), (id, call) -> call.mappingReply(OldFields::unfiltered));
-            }
-            link.send(OldFields.request(link, message));
         }
 
         /** As with {@link Link#send}, the message may wrap a buffer that its owner then reuses. */
@@ -391,7 +379,7 @@ public final class Calls {
         @Override
         public void opened(Link link) {
             open = true;
-            unsent.forEach(this::send);
+            unsent.forEach(link::send);
             unsent.clear();
         }
 

@@ -43,16 +43,6 @@ record Clause(ByteString wire) {
         return wire.byteAt(0) == kind ? wire.substring(1, wire.size() - 1) : wire;
     }
 
-    /** It holds if any of these does. */
-    List<Clause> alternatives() {
-        return split(within(Filter.ANY_OF));
-    }
-
-    /** Whether it is one comparison with a value. */
-    boolean isPlain() {
-        return !isGroup() && operator().hasValue();
-    }
-
     @Override
     public String toString() {
         if (isGroup()) {
@@ -61,7 +51,9 @@ record Clause(ByteString wire) {
                     .collect(Collectors.joining(wire.byteAt(0) == Filter.ANY_OF ? " or " : " and ", "(", ")"));
         }
         byte[] bytes = wire.toByteArray();
-        return Attributes.name(bytes, 1) + operator().symbol + (isPlain() ? Attributes.value(bytes, 1) : "");
+        return Attributes.name(bytes, 1)
+                + operator().symbol
+                + (operator().hasValue() ? Attributes.value(bytes, 1) : "");
     }
 
     private boolean isGroup() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.meander.wire.Write;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -109,15 +108,6 @@ class CqlParserTest {
             assertThatThrownBy(() -> parse(tooLarge))
                     .isInstanceOf(TooLargeException.class)
                     .hasMessageContaining("256");
-        }
-    }
-
-    @Test
-    void aWriteLosesNoPartOfItsFilterBeforeTheUpgrade() {
-        for (String text : List.of("a IS NULL", "a = 1 OR b IS NULL", "a = 1 OR b = 2 AND c = 3")) {
-            Write write = Write.newBuilder().setWhere(parse(text).toWire()).build();
-            assertThat(OldFields.write(write)).isEqualTo(write);
-            assertThat(OldFields.whyRefused(write, Protocol.SINCE_0_5 - 1)).contains("meander upgrade");
         }
     }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -205,7 +207,7 @@ class FieldsTest {
             for (long whole = middle - 3; whole != middle + 4; whole++) {
                 entries.add(Attributes.of(Map.of("n", whole), false));
                 exact.add(BigDecimal.valueOf(whole));
-                entries.add(OldFieldsTest.asDouble("n", (double) whole));
+                entries.add(asDouble("n", (double) whole));
                 exact.add(new BigDecimal((double) whole));
             }
         }
@@ -216,6 +218,13 @@ class FieldsTest {
                         .isEqualTo(exact.get(i).compareTo(exact.get(j)));
             }
         }
+    }
+
+    /** As release 0.4.0 stored every large number. */
+    private static byte[] asDouble(String name, double number) {
+        byte[] entry = Attributes.of(Map.of(name, 0.5), false);
+        ByteBuffer.wrap(entry).order(ByteOrder.LITTLE_ENDIAN).putDouble(entry.length - Double.BYTES, number);
+        return entry;
     }
 
     @Test

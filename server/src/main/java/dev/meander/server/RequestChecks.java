@@ -1,7 +1,6 @@
 package dev.meander.server;
 
 import dev.meander.protocol.Link;
-import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Principal;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
@@ -89,11 +88,6 @@ final class RequestChecks {
         }
         if (request.hasRecovery() && link.version() < services.version().current()) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
-        }
-        if (link.version() < Protocol.SINCE_0_5
-                && services.version().current() >= Protocol.SINCE_0_5
-                && OldFields.mayBeRounded(request.getQuery().getWhere())) {
-            return Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT);
         }
         if (request.getLatestClock() != 0 && services.clock().now() > request.getLatestClock()) {
             Failure late = Wire.failure(Failure.Code.NOT_SENT, "the request took too long to reach the server");

@@ -2,8 +2,6 @@ package dev.meander.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Link;
@@ -16,12 +14,8 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
-import dev.meander.wire.FetchReply;
-import dev.meander.wire.FetchRequest;
-import dev.meander.wire.Fetched;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
-import dev.meander.wire.WireItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,24 +42,6 @@ class RequestChecksTest implements Loop, Network {
         RecoveryRequest.Builder survey = RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder());
         assertThat(admits(2, survey)).isFalse();
         assertThat(admits(3, survey)).isTrue();
-    }
-
-    @Test
-    void anOldClientIsToldToUpgradeInPlaceOfGettingALong() {
-        ByteString attributes = ByteString.copyFrom(Attributes.of(Map.of("user", Long.MAX_VALUE), false));
-        FetchReply.Builder found = FetchReply.newBuilder()
-                .addResults(Fetched.newBuilder().setItem(WireItem.newBuilder().setAttributes(attributes)));
-        for (int version : new int[] {2, 3}) {
-            AdminLink link = new AdminLink(version, new ArrayList<>());
-            requestChecks.setCluster(1);
-            Message fetch = Message.newBuilder()
-                    .setFetch(FetchRequest.getDefaultInstance())
-                    .build();
-
-            requestChecks.admit(link, fetch).accept(Message.newBuilder().setFetchReply(found));
-
-            assertThat(link.sent).extracting(Message::hasFetchReply).containsExactly(version == 3);
-        }
     }
 
     private boolean admits(int version, RecoveryRequest.Builder request) {

@@ -13,7 +13,6 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.RestCheck;
-import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.RoutingCheck;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
@@ -64,7 +63,7 @@ final class Stage {
                 seed,
                 servers,
                 new Settings(settings),
-                machine -> machine.install(new Versions(Rollout.NEW.oldest(), version), _ -> {}, (_, _) -> {}));
+                machine -> machine.install(new Versions(version, version), _ -> {}, (_, _) -> {}));
     }
 
     /** With one letter for each server's zone. */

@@ -2,7 +2,6 @@ package dev.meander.server.base;
 
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
-import dev.meander.protocol.OldFields;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -41,10 +40,6 @@ public record Caller(
 
     @Override
     public void accept(Message.Builder reply) {
-        if (OldFields.wouldMisread(link, reply)) {
-            accept(Wire.failed(Failure.Code.INVALID, OldFields.UPGRADE_CLIENT).setRelayTo(reply.getRelayTo()));
-            return;
-        }
         reply.setClockId(clockId).setNanos(clockId == 0 ? 0 : Math.max(arrivedNanos, reply.getNanos()));
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));

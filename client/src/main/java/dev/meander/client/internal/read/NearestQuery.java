@@ -146,8 +146,7 @@ final class NearestQuery extends Query {
 
     @Override
     void received(Ask ask, Message message) {
-        // The nearest N of unfiltered rows may hold no match at all.
-        if (message.getQueryReply().hasGaveUpAtM() || message.getQueryReply().getUnfiltered()) {
+        if (message.getQueryReply().hasGaveUpAtM()) {
             end();
             onTooSparse.accept(message.getQueryReply().getGaveUpAtM());
         } else if ((search.values || search.attributes)

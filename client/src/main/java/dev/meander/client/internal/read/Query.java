@@ -260,9 +260,6 @@ class Query extends GroundRead<Piece> {
         for (LayerRows layer : reply.getLayersList()) {
             Chunk.addAll(layer, chunks);
         }
-        if (reply.getUnfiltered()) {
-            chunks = matching(chunks);
-        }
         if (results.keepsRows()) {
             scope.hold(Chunk.memory(chunks) + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0));
         }
@@ -300,16 +297,6 @@ class Query extends GroundRead<Piece> {
             chase.note(reply.getNotesList());
         }
         return true;
-    }
-
-    /** Tests the conditions that a server of 0.4.0 cannot. */
-    private List<Chunk> matching(List<Chunk> chunks) {
-        List<Row> rows = new ArrayList<>();
-        chunks.forEach(chunk -> Row.addAll(chunk, search.centre, rows));
-        return rows.stream()
-                .filter(row -> search.criteria.where().matches(row.attributes()))
-                .map(row -> row.copy(search.attributes))
-                .toList();
     }
 
     /** False, with the results left empty, if the rows had to complete the search and do not. */

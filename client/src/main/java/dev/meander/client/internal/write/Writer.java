@@ -5,7 +5,6 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.internal.call.Errors;
-import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.LeaderSearch;
@@ -14,14 +13,12 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +39,6 @@ public final class Writer implements Lanes.Owner {
     private final WriteSender sender;
     private final Lanes lanes;
     private final Resends resends;
-    private final ConflictCheck conflicts;
     private final ArrayDeque<PendingWrite> ready = new ArrayDeque<>();
     private final List<PendingWrite> delayed = new ArrayList<>();
     private boolean flushing;
@@ -57,7 +53,6 @@ public final class Writer implements Lanes.Owner {
         this.sender = new WriteSender(cluster, this::attempted);
         this.lanes = new Lanes(cluster, sender, this, options.timeout().toNanos());
         this.resends = new Resends(cluster.loop);
-        this.conflicts = new ConflictCheck(cluster, options, new Scope.Group(cluster.loop, usage));
     }
 
     /** False, with nothing done, if too many writes are waiting. */
@@ -75,7 +70,6 @@ public final class Writer implements Lanes.Owner {
     public void close() {
         closed = true;
         sender.recallAll(Errors.CLOSED);
-        conflicts.close();
         ready.addAll(delayed);
         delayed.clear();
         resends.releaseAll(ready::add);
@@ -169,24 +163,10 @@ public final class Writer implements Lanes.Owner {
             } else {
                 delayed.add(pending);
             }
-        } else if (cluster.feed.clusterVersion() < Protocol.SINCE_0_5 && pending.whyTooNew() != null) {
-            holdBack(pending, now);
         } else if (pending.tour != null) {
             tour(pending, pending.tour, route, now);
         } else {
             lanes.add(pending, route, now);
-        }
-    }
-
-    /** A server of 0.4.0 would refuse the writes that share its request too. It waits a little, since the client may not have heard of the upgrade. */
-    private void holdBack(PendingWrite pending, long now) {
-        long waitedNanos = options.timeout().toNanos() - (pending.deadlineNanos - now);
-        if (cluster.feed.clusterVersion() == 0
-                || waitedNanos < options.timeout().toNanos() / 16) {
-            cluster.feed.refresh();
-            delayed.add(pending);
-        } else {
-            refuse(pending, Wire.failure(Failure.Code.INVALID, String.valueOf(pending.whyTooNew())));
         }
     }
 
@@ -375,14 +355,10 @@ public final class Writer implements Lanes.Owner {
     }
 
     private void conflicted(PendingWrite pending, WriteResult result) {
-        Consumer<MeanderException> refuse = error -> order.finish(pending, new Outcome(0, false, error));
-        if (pending.write.needsItem() && !result.getExisted()) {
-            refuse.accept(ConflictCheck.notFound(pending.write));
-        } else if (pending.narrowedWhere != null && result.getExisted()) {
-            conflicts.check(pending, Errors.of(result.getFailure()), refuse, () -> release(pending));
-        } else {
-            refuse.accept(Errors.of(result.getFailure()));
-        }
+        MeanderException error = pending.write.needsItem() && !result.getExisted()
+                ? Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
+                : Errors.of(result.getFailure());
+        order.finish(pending, new Outcome(0, false, error));
     }
 
     /** No attempt is made so near the deadline that the write could end in doubt. */

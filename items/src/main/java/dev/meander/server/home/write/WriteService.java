@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.OldFields;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -83,7 +81,6 @@ public final class WriteService {
                 outcomes.set(i, fromOtherEpoch(home, epoch));
                 continue;
             }
-            write = services.version().current() < Protocol.SINCE_0_5 ? OldFields.write(write) : write;
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
@@ -187,10 +184,6 @@ public final class WriteService {
             WriteRules.check(write);
         } catch (IllegalArgumentException e) {
             return Wire.failure(Failure.Code.INVALID, String.valueOf(e.getMessage()));
-        }
-        String unfit = OldFields.whyRefused(write, services.version().current());
-        if (unfit != null) {
-            return Wire.failure(Failure.Code.INVALID, unfit);
         }
         if (room.isFull()) {
             return Overload.refuse(
