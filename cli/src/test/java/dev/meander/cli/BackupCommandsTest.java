@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -33,8 +35,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +50,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** From three real servers into one. */
@@ -252,6 +259,62 @@ class BackupCommandsTest {
         assertThat(to.layers()).doesNotContainKey(LEDGER);
     }
 
+    /** The last is what 0.5.0 left. */
+    @ParameterizedTest
+    @ValueSource(strings = {"claimed", "closed", "withdrawn", "numbered"})
+    void aRestoreThatStoppedBeforeItBeganGivesTheNextNoRightToAClusterInUse(String step) {
+        on(target.dir(), "restore", good, "--share=1/16").ok();
+        Object backup = to.get(LEDGER, "progress").orElseThrow().fields().get("backup");
+        emptyTheTarget();
+        long claim = putLedger(Map.of("backup", backup, "claim", true));
+        to.put("mine", "one", 1, 2, new byte[0]);
+        if (step.equals("numbered")) {
+            putLedger(Map.of("backup", backup, "restore", "" + claim));
+        } else if (step.equals("withdrawn")) {
+            putLedger(Map.of("backup", backup, "claim", false));
+        }
+        if (step.equals("closed") || step.equals("withdrawn")) {
+            to.beginRestore(claim);
+        } else {
+            assertThat(on(target.dir(), "backup", dir).ok().out()).contains("whole: 1 item in");
+        }
+
+        on(target.dir(), "restore", good).exits(Exit.CONFLICT, "has 1 item,");
+
+        assertThat(to.layers()).isEqualTo(Map.of("mine", 1L));
+        assertThat(on(target.dir(), "near", 1, 2, "1km", "--count").ok().out()).isEqualTo("1\n");
+    }
+
+    @Test
+    void aClaimThatAKilledRestoreLeftKeepsNoOtherBackupOut() {
+        to.beginRestore(putLedger(Map.of("backup", "another", "claim", true)));
+        on(target.dir(), "restore", good).ok();
+        assertThat(to.layers()).isEqualTo(from.layers());
+    }
+
+    /** The put is sent as soon as the claim shows. One share leaves the cluster closed, so the put cannot come after it. */
+    @Test
+    void ofARestoreAndAPutThatRaceOnlyOneSucceeds() throws IOException {
+        on(target.dir(), "backup", dir).ok();
+        Restore restore = new Restore(Contents.check(dir, 1), new Share(1, 16), target::connect, new Tally(), _ -> {});
+        for (int round = 0; round < 20; round++) {
+            FutureTask<Integer> run = new FutureTask<>(() -> restore.run(1));
+            Thread thread = Thread.ofPlatform().start(run);
+            while (!run.isDone() && to.get(LEDGER, "progress").isEmpty()) {
+                Thread.onSpinWait();
+            }
+            LockSupport.parkNanos(round * 100_000L);
+            Outcome put = to.batch(anywhere("mine", 1, new Random(round))).getFirst();
+            Uninterruptibles.joinUninterruptibly(thread);
+
+            assertThat(run.state()).isEqualTo(put.saved() ? Future.State.FAILED : Future.State.SUCCESS);
+            if (put.saved()) {
+                assertThat(to.layers()).isEqualTo(Map.of("mine", 1L));
+            }
+            emptyTheTarget();
+        }
+    }
+
     @Test
     void aRestoreThatTheLastReleaseBeganIsResumedAndSparesWhatWasPutMeanwhile() {
         on(target.dir(), "restore", good, "--share=1/2").ok();
@@ -390,6 +453,12 @@ class BackupCommandsTest {
         on(source.dir(), "backup", good).exits(Exit.INVALID, "already holds a backup");
         on(source.dir(), "backup", dir, "--share=3/2").exits(Exit.INVALID, "K/N");
         on(source.dir(), "backup", dir, "--threads=0").exits(Exit.INVALID, "--threads");
+    }
+
+    @CanIgnoreReturnValue
+    private static long putLedger(Map<String, Object> fields) {
+        return to.write(Write.put(LEDGER, "progress", -90, 0, new byte[0]).fields(fields))
+                .version();
     }
 
     private void assertRefused(String saying) {

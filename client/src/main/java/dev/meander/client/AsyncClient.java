@@ -20,7 +20,6 @@ import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.feed.GridCount;
 import dev.meander.client.internal.read.Export;
 import dev.meander.client.internal.read.Get;
-import dev.meander.client.internal.read.LastingCount;
 import dev.meander.client.internal.read.LayerCount;
 import dev.meander.client.internal.read.ListCursor;
 import dev.meander.client.internal.read.Listing;
@@ -28,6 +27,7 @@ import dev.meander.client.internal.read.MultiGet;
 import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
+import dev.meander.client.internal.read.TotalCount;
 import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
@@ -51,6 +51,7 @@ import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.LayoutRequest;
+import dev.meander.wire.LocateReply;
 import dev.meander.wire.StatusRequest;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -292,7 +293,12 @@ public final class AsyncClient implements AutoCloseable {
 
     /** How many items of all layers have no time to live. Servers before 0.4.0 count none. */
     public CompletableFuture<Long> countLasting() {
-        return call((scope, done) -> new LastingCount(scope, done::accept).start());
+        return call((scope, done) -> new TotalCount(scope, LocateReply::getLasting, done::accept).start());
+    }
+
+    /** For {@code meander restore} only: how many items all layers have, also while it has closed the cluster. */
+    public CompletableFuture<Long> countAll() {
+        return call((scope, done) -> new TotalCount(scope, LocateReply::getItems, done::accept).start());
     }
 
     /**

@@ -177,6 +177,11 @@ public final class MeanderClient implements AutoCloseable {
         return await(async::countLasting);
     }
 
+    /** See {@link AsyncClient#countAll}. */
+    public long countAll() {
+        return await(async::countAll);
+    }
+
     public long dropLayer(String layer) {
         return await(() -> async.dropLayer(layer));
     }

@@ -82,7 +82,7 @@ public final class Backup {
         try (MeanderClient client = connect.get()) {
             List<String> servers = Manifest.serversOf(client);
             Retry retry = new Retry(servers.size());
-            if (retry.call(() -> Ledger.exists(client))) {
+            if (retry.call(() -> Ledger.isUnderWay(client))) {
                 throw new MeanderException(
                         ErrorCode.CONFLICT,
                         "the cluster is only partly restored, as its layer " + Ledger.LAYER
@@ -228,7 +228,7 @@ public final class Backup {
                         ItemName name = ItemName.of(
                                 item.layer().getBytes(UTF_8), item.id().getBytes(UTF_8));
                         Part.Sink sink = byNumber[NameSlices.of(name, slices) - first];
-                        if (sink != null) {
+                        if (sink != null && !item.layer().equals(Ledger.LAYER)) {
                             sink.accept(name, item);
                             kept++;
                         }

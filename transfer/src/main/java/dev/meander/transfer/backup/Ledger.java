@@ -8,22 +8,25 @@ import dev.meander.client.Write;
 import dev.meander.protocol.LayerNames;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Which parts of which backup a cluster has been given. It is one item in that cluster, there from before the first
  * restored item until after the last. So it shares the fate of what it describes, and every machine of a restore sees it.
  * Each method is safe to repeat.
  *
- * <p>It starts as a <em>claim</em>, and gets the restore's number once the cluster has been seen empty with the claim in
- * place. So a process that stalls, however long, cannot begin a restore on the strength of what it saw before.
+ * <p>It starts as a <em>claim</em>, which has loaded nothing and binds nobody. The claim becomes a restore only once the
+ * cluster has been closed and then counted empty. Otherwise it is <em>withdrawn</em>, and its drop opens the cluster. Each
+ * step replaces the version that it has seen, so a process that stalls cannot act on what it saw before.
  */
 final class Ledger {
     static final String LAYER = LayerNames.RESTORE;
 
     private static final String ID = "progress";
     private static final String BACKUP_FIELD = "backup";
+
+    /** False once it is withdrawn. */
     private static final String CLAIM_FIELD = "claim";
+
     private static final String NUMBER_FIELD = "restore";
 
     /** @param number for {@link Write#restoring} */
@@ -37,37 +40,60 @@ final class Ledger {
         this.backup = backup;
     }
 
-    /** Whether the cluster has one, of any backup. */
-    static boolean exists(MeanderClient client) {
-        return client.get(LAYER, ID).isPresent();
+    /** Whether the cluster may hold a part of any backup. */
+    static boolean isUnderWay(MeanderClient client) {
+        return client.get(LAYER, ID).filter(ledger -> !isClaim(client, ledger)).isPresent();
     }
 
-    /** Begins the restore, or joins it. */
+    /** Begins the restore, or joins it. The cluster is then closed. */
     Progress open() {
         while (true) {
-            // In this order, another machine's items are never seen without its ledger. During a restore none are
-            // counted.
-            long items = exists(client) ? 0 : items();
-            Optional<Item> found = client.get(LAYER, ID);
-            if (found.isEmpty() && items > 0) {
+            // In this order, another machine's items are never seen without its ledger.
+            long items = client.get(LAYER, ID).isPresent() ? 0 : client.countAll();
+            Item ledger = client.get(LAYER, ID).orElse(null);
+            if (ledger == null && items > 0) {
                 throw notEmpty(items);
-            } else if (found.isEmpty()) {
+            } else if (ledger == null) {
                 saved(put(new BitSet(), CLAIM_FIELD, true).ifAbsent());
-            } else if (number(own(found.get())) == 0) {
-                giveNumber(found.get());
+            } else if (Boolean.FALSE.equals(ledger.fields().get(CLAIM_FIELD))) {
+                client.endRestore(ledger.version());
+            } else if (isClaim(client, ledger)) {
+                decide(ledger.version());
+            } else if (number(own(ledger)) == 0) {
+                // 0.3.0 has begun it.
+                client.beginRestore(ledger.version());
+                saved(put(done(ledger), ledger.version()).ifVersion(ledger.version()));
             } else {
-                return new Progress(number(found.get()), done(found.get()));
+                client.beginRestore(number(ledger));
+                return new Progress(number(ledger), done(ledger));
             }
         }
     }
 
-    /** A ledger that 0.3.0 has begun has no number either, and is no claim. */
-    private void giveNumber(Item ledger) {
-        long items = ledger.fields().containsKey(CLAIM_FIELD) ? items() : 0;
-        if (items == 0) {
-            saved(put(done(ledger), ledger.version()).ifVersion(ledger.version()));
-        } else if (saved(Write.delete(LAYER, ID).ifVersion(ledger.version()))) {
-            throw notEmpty(items);
+    /** Makes the claim of this version a restore of that number, or withdraws it. A cluster in use is not even closed. */
+    private void decide(long claim) {
+        boolean empty = client.countAll() == 1;
+        if (empty) {
+            client.beginRestore(claim);
+            empty = client.countAll() == 1;
+        }
+        saved((empty ? put(new BitSet(), claim) : put(new BitSet(), CLAIM_FIELD, false)).ifVersion(claim));
+    }
+
+    /** 0.4.0 and 0.5.0 gave a claim its number before they closed the cluster, and may have got no further. */
+    private static boolean isClaim(MeanderClient client, Item ledger) {
+        return ledger.fields().containsKey(CLAIM_FIELD) || (number(ledger) != 0 && isOpen(client));
+    }
+
+    private static boolean isOpen(MeanderClient client) {
+        try {
+            client.count(LAYER);
+            return true;
+        } catch (MeanderException e) {
+            if (!String.valueOf(e.getMessage()).contains("until `meander restore` is complete")) {
+                throw e;
+            }
+            return false;
         }
     }
 
@@ -101,13 +127,6 @@ final class Ledger {
         if (client.get(LAYER, ID).filter(ledger -> number(ledger) != number).isPresent()) {
             throw conflict("this restore had ended already, and another has begun");
         }
-    }
-
-    private long items() {
-        return client.layers().entrySet().stream()
-                .filter(layer -> !layer.getKey().equals(LAYER))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
     }
 
     private Item current(long number) {

@@ -52,7 +52,6 @@ public final class Restore {
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
             BitSet done = progress.done();
-            retry.run(() -> client.beginRestore(number));
             List<Integer> own = IntStream.range(0, backup.parts())
                     .filter(part -> part % share.of() == share.number() - 1 && !done.get(part))
                     .boxed()

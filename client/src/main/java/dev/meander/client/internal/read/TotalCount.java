@@ -1,0 +1,27 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.internal.call.Scope;
+import dev.meander.wire.LocateReply;
+import dev.meander.wire.LocateRequest;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
+
+/** Adds up one of the homes' counts over all layers. They give those also during a restore. */
+public final class TotalCount {
+    private final Scope scope;
+    private final ToLongFunction<LocateReply> figure;
+    private final LongConsumer onCount;
+    private long count;
+
+    public TotalCount(Scope scope, ToLongFunction<LocateReply> figure, LongConsumer onCount) {
+        this.scope = scope;
+        this.figure = figure;
+        this.onCount = onCount;
+    }
+
+    public void start() {
+        LocateRequest question = LocateRequest.newBuilder().setCountItems(true).build();
+        new HomeTour(scope, question, (start, reply) -> count += figure.applyAsLong(reply), () -> onCount.accept(count))
+                .start();
+    }
+}
