@@ -50,6 +50,8 @@ public final class HomeState implements RangeState {
     private static final Decision CROWDED =
             refusal(Failure.Code.STALE_STAMP, "too many clients' stamps for this item are ahead of the servers' clock");
     private static final Decision MISROUTED = refusal(Failure.Code.MISROUTED, "the home has changed");
+    private static final Decision OVERTAKEN =
+            refusal(Failure.Code.NOT_SENT, "the item was dropped after the write had read it");
     private static final Decision NOT_DUE = refusal(Failure.Code.CONFLICT, "the item has not expired");
     private static final Decision STALE =
             refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
@@ -342,9 +344,7 @@ public final class HomeState implements RangeState {
         Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
         table().prefetch(names);
         for (int i = 0; i < names.length; i++) {
-            decisions[again + i] = span.contains(names[i].homeKey())
-                    ? decide(names[i], batch.getWrites(i), batch.getCells(i), batch, changes)
-                    : MISROUTED;
+            decisions[again + i] = span.contains(names[i].homeKey()) ? decide(names[i], batch, i, changes) : MISROUTED;
         }
         return decisions;
     }
@@ -391,7 +391,9 @@ public final class HomeState implements RangeState {
         rows.changedBefore(highestVersion);
     }
 
-    private Decision decide(ItemName name, Write write, long cell, HomeBatch batch, Changes changes) {
+    private Decision decide(ItemName name, HomeBatch batch, int index, Changes changes) {
+        Write write = batch.getWrites(index);
+        long cell = batch.getCells(index);
         checkState(batch.getFresh() || rows.knows(name), "a row is not in memory");
         HomeRow row = table().get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
@@ -432,6 +434,10 @@ public final class HomeState implements RangeState {
             return refusal(fenced);
         }
         boolean exists = isItem(name, row);
+        long inspected = batch.getInspectedCount() == 0 ? 0 : batch.getInspected(index);
+        if (inspected != 0 && (!exists || row.version() != inspected)) {
+            return OVERTAKEN;
+        }
         highestVersion += Integer.toUnsignedLong(write.getFolded());
         long version = nextVersion(leastVersion(write, batch.getClock()));
         boolean conflict = write.getUnmet()

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.state.HomeRow;
@@ -202,6 +203,10 @@ final class HomeLog {
             writes.forEach(itemWrite -> itemWrite.finish(failed(refusal)));
             return;
         }
+        boolean namesInspected = home.services.version().current() >= Protocol.SINCE_0_6;
+        if (!namesInspected) {
+            writes.removeIf(ItemWrite::refuseIfDropped);
+        }
         List<ItemWrite> again = toRenumber;
         toRenumber = new ArrayList<>();
         proposedNanos = home.services.loop().nanos();
@@ -214,6 +219,9 @@ final class HomeLog {
             if (!itemWrite.write().getBackground()) {
                 leadership.recordWrite(itemWrite.name.homeKey());
             }
+        }
+        if (namesInspected && Iterables.any(writes, itemWrite -> itemWrite.inspected != 0)) {
+            writes.forEach(itemWrite -> batch.addInspected(itemWrite.inspected));
         }
         home.time.addTo(batch);
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));

@@ -23,6 +23,7 @@ import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.HomeState.Pending;
+import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.home.write.HomeLeader.Request;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
@@ -69,8 +70,8 @@ final class ItemWrite implements GroundCaller.Sender {
     /** The question to the ground that the write waits for, if any. */
     private @Nullable Inspection inspection;
 
-    /** Of the item before a write that needs an inspection. */
-    private long originVersion;
+    /** The version of the item whose fields the write rests on, or 0. It takes effect only while that is still the item. */
+    long inspected;
 
     /** Whether the item's fields rule the write out. */
     private boolean unmet;
@@ -144,7 +145,8 @@ final class ItemWrite implements GroundCaller.Sender {
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
         long origin = home.state().table().cell(name);
-        originVersion = needsInspection(write) ? home.state().table().get(name).version() : 0;
+        HomeRow row = needsInspection(write) ? home.state().table().get(name) : HomeRow.ABSENT;
+        inspected = home.state().isItem(name, row) ? row.version() : 0;
         fresh = origin == HomeRow.NOWHERE && home.state().table().get(name).equals(HomeRow.ABSENT);
         check(origin);
     }
@@ -155,10 +157,10 @@ final class ItemWrite implements GroundCaller.Sender {
                 || (write.hasPatch() && !write.getAttributes().isEmpty());
     }
 
-    /** Fields are on the ground. No other write of the name can come between this look at them and the log. */
+    /** Fields are on the ground. No other write of the name can come between this look at them and the log, but a drop can. */
     private void inspect(long origin) {
         Write write = write();
-        if (origin == HomeRow.NOWHERE || !needsInspection(write)) {
+        if (inspected == 0) {
             log(ByteString.EMPTY);
             return;
         }
@@ -167,7 +169,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setName(write.getName())
                 .setArrive(true)
                 .setCell(origin)
-                .setVersion(originVersion)
+                .setVersion(inspected)
                 .setCheck(write.getWhere())
                 .setShowAttributes(!write.getPatch().getAdd().isEmpty())
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
@@ -222,6 +224,18 @@ final class ItemWrite implements GroundCaller.Sender {
         } else {
             home.end();
         }
+    }
+
+    /**
+     * For an entry of version 3, which cannot name what was inspected. A drop that has yet to cut here will still have the
+     * layer closed when the entry is applied.
+     */
+    boolean refuseIfDropped() {
+        boolean dropped = inspected != 0 && home.state().isDropped(name, inspected);
+        if (dropped) {
+            refuseSoon(LayerCuts.closed(name));
+        }
+        return dropped;
     }
 
     /** The write goes into an entry, and from then on may take effect. */
@@ -390,7 +404,7 @@ final class ItemWrite implements GroundCaller.Sender {
 
         private void answered(StepReply.Result result, ByteString attributes) {
             inspection = null;
-            if (home.state().isDropped(name, originVersion)) {
+            if (home.state().isDropped(name, inspected)) {
                 // What a dropped item held says nothing about a write that finds no item.
                 log(ByteString.EMPTY);
             } else if (result == StepReply.Result.SUPERSEDED) {
