@@ -41,10 +41,10 @@ final class UnsureItemFile implements UnsureFile {
     }
 
     @Override
-    public String append(List<Change> rows) {
+    public String append(List<Change> rows, long clusterMillis) {
         try {
             Durable.createDirectories(folder);
-            Durable.write(file, out -> write(rows, out), WRITE, made ? APPEND : CREATE_NEW);
+            Durable.write(file, out -> write(rows, clusterMillis, out), WRITE, made ? APPEND : CREATE_NEW);
             Durable.entry(file);
         } catch (IOException | JacksonException e) {
             throw new RecoveryException(
@@ -60,13 +60,13 @@ final class UnsureItemFile implements UnsureFile {
         return file.toString();
     }
 
-    private static void write(List<Change> rows, OutputStream out) throws IOException {
+    private static void write(List<Change> rows, long clusterMillis, OutputStream out) throws IOException {
         ItemWriter writer = ItemWriter.of(Format.JSONL, out, true);
-        rows.forEach(row -> writer.write(itemOf(row)));
+        rows.forEach(row -> writer.write(itemOf(row, clusterMillis)));
         writer.finish();
     }
 
-    private static Item itemOf(Change row) {
+    private static Item itemOf(Change row, long clusterMillis) {
         ItemName name = ItemName.of(row.getName());
         byte[] attributes = row.getAttributes().toByteArray();
         return new Item(
@@ -77,6 +77,6 @@ final class UnsureItemFile implements UnsureFile {
                 row.getValue().toByteArray(),
                 row.getVersion(),
                 Attributes.fields(attributes, 0, attributes.length),
-                Attributes.timeLeft(attributes, 0, attributes.length, System.currentTimeMillis()));
+                Attributes.timeLeft(attributes, 0, attributes.length, clusterMillis));
     }
 }

@@ -24,8 +24,8 @@ class UnsureItemFileTest {
     @Test
     void importReadsEveryRowWithItsValueAndFields() throws IOException {
         UnsureItemFile file = new UnsureItemFile(dir.resolve("new"), _ -> {});
-        file.append(List.of(row("a", ByteString.copyFromUtf8("two\nlines"), Map.of("state", "free"))));
-        String path = file.append(List.of(row("b", ByteString.copyFrom(new byte[] {-1}), Map.of())));
+        file.append(List.of(row("a", ByteString.copyFromUtf8("two\nlines"), Map.of("state", "free"))), 1);
+        String path = file.append(List.of(row("b", ByteString.copyFrom(new byte[] {-1}), Map.of())), 1);
 
         assertThat(Run.meander("import", "--print", path).ok().out().lines())
                 .containsExactly(
@@ -36,10 +36,21 @@ class UnsureItemFileTest {
     }
 
     @Test
+    void aTimeToLiveCountsFromTheClustersTime() throws IOException {
+        Change row = row("a", ByteString.EMPTY, Map.of()).toBuilder()
+                .setAttributes(Attributes.withDeadline(ByteString.EMPTY, 605_000))
+                .build();
+
+        String path = new UnsureItemFile(dir, _ -> {}).append(List.of(row), 5_000);
+
+        assertThat(Files.readString(Path.of(path))).contains("\"ttl_s\":600");
+    }
+
+    @Test
     void aFolderThatCannotBeWrittenStopsTheRun() throws IOException {
         UnsureItemFile file = new UnsureItemFile(Files.createFile(dir.resolve("taken")), _ -> {});
 
-        assertThatThrownBy(() -> file.append(List.of(row("a", ByteString.EMPTY, Map.of()))))
+        assertThatThrownBy(() -> file.append(List.of(row("a", ByteString.EMPTY, Map.of())), 1))
                 .hasMessageContainingAll("cannot write", "--unsure-dir");
     }
 

@@ -10,4 +10,13 @@ public final class EvidenceOrder {
             .thenComparing(each -> each.getKind() == Evidence.Kind.ITEM || each.getKind() == Evidence.Kind.DELETED);
 
     private EvidenceOrder() {}
+
+    /**
+     * Whether a row of a home's copy is that of a change which may never have taken effect, and so has no place in that order.
+     *
+     * @param mark the copy's, as {@link Tail#keepCommitted} leaves it
+     */
+    public static boolean mayBeUncommitted(Evidence row, long mark) {
+        return row.hasPending() && row.getVersion() > mark;
+    }
 }

@@ -11,6 +11,7 @@ import dev.meander.server.home.state.LayerCuts;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Evidence;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
@@ -86,13 +87,17 @@ final class HomeDeletionCheck implements Disk.RowReader {
             ItemName name = ItemName.of(item.getName());
             HomeRow row = rows.get(name);
             boolean listed = row != null && row.exists();
-            boolean unsure = written.contains(name) || skipped.contains(name.homeKey());
+            Evidence said = row == null
+                    ? null
+                    : EvidencePage.ofHome(item.getName(), row, pending).build();
+            boolean uncommitted = said != null && EvidenceOrder.mayBeUncommitted(said, meta.getMark());
+            boolean unsure = uncommitted || written.contains(name) || skipped.contains(name.homeKey());
             if (cuts.covers(name, item.getVersion()) || (!listed && !unsure && item.getVersion() <= meta.getMark())) {
                 reply.addGone(item);
                 continue;
             }
-            if (row != null) {
-                reply.addEvidence(EvidencePage.ofHome(item.getName(), row, pending));
+            if (said != null && !uncommitted) {
+                reply.addEvidence(said);
             }
             if (unsure) {
                 reply.addUnsure(item);

@@ -18,6 +18,7 @@ import dev.meander.server.ground.StepService;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
+import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -157,6 +158,10 @@ final class LeaderRequests {
                                         .setMeta(meta.toBuilder().clearPending())
                                         .setRange(replica.hint()),
                                 reply);
+                    } else if (replica.kind() == RangeKind.GROUND) {
+                        // The floor must cover the notes that are forgotten before the rows are read.
+                        RangeState state = replica.state();
+                        read(rows, () -> rows.page().setMark(state.meta().getFloor()));
                     } else {
                         read(rows, rows::page);
                     }

@@ -84,6 +84,7 @@ final class Rebuild {
             RangeState.Factory factory,
             CopySource copySource,
             ReplicaRecord copy,
+            long committedIndex,
             List<Span> wanted,
             LentRows lent,
             Consumer<String> failed) {
@@ -92,7 +93,7 @@ final class Rebuild {
         this.wanted = wanted;
         this.lent = lent;
         this.failed = failed;
-        this.tail = new Tail(copy, copySource::record);
+        this.tail = new Tail(copy, copySource::record, committedIndex);
         this.records = ImmutableList.<ReplicaRecord>builder()
                 .add(copy)
                 .addAll(tail.absorbed())

@@ -204,10 +204,18 @@ public final class RecoveryService {
                 new StagedRanges(replicas, spans, failure -> reply.accept(Wire.failed(Failure.Code.CONFLICT, failure)));
         OtherDisks disks = new OtherDisks(services, this::handle, run, rows::fail);
         LentRows lent = new LentRows(loans, disks);
+        Copy source = request.getRevive().getSource();
         open(
-                request.getRevive().getSource(),
+                source,
                 rows::fail,
-                (copySource, copy) -> new Rebuild(replicas.states(), copySource, copy, spans, lent, rows::fail)
+                (copySource, copy) -> new Rebuild(
+                                replicas.states(),
+                                copySource,
+                                copy,
+                                source.getCommittedIndex(),
+                                spans,
+                                lent,
+                                rows::fail)
                         .open(built -> rows.write(
                                 built,
                                 i -> new KeptElsewhere(disks, built, ranges.get(i)),
@@ -302,8 +310,15 @@ public final class RecoveryService {
         open(
                 source,
                 failed,
-                (copySource, copy) ->
-                        new Rebuild(replicas.states(), copySource, copy, List.of(span), none, failed).open(done));
+                (copySource, copy) -> new Rebuild(
+                                replicas.states(),
+                                copySource,
+                                copy,
+                                source.getCommittedIndex(),
+                                List.of(span),
+                                none,
+                                failed)
+                        .open(done));
     }
 
     private void open(Copy source, Consumer<String> failed, BiConsumer<CopySource, ReplicaRecord> opened) {

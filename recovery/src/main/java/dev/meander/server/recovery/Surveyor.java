@@ -6,12 +6,15 @@ import com.google.common.primitives.Ints;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.Skew;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
 import dev.meander.server.range.store.SavedState;
@@ -54,7 +57,11 @@ final class Surveyor {
             Survey.Builder survey = describeServer(request.getWithServers(), spans);
             List<Found> copies = new ArrayList<>();
             for (Replica replica : replicas.all()) {
-                Found found = describe(replicas.record(replica), CopySource.of(replicas), spans);
+                Found found = describe(
+                        replicas.record(replica),
+                        CopySource.of(replicas),
+                        spans,
+                        services.version().current());
                 found.copy
                         .setCluster(host.cluster())
                         .setLeading(leading.contains(replica.id()) && !replica.isQuarantined() && !isOvertaken(replica))
@@ -168,6 +175,7 @@ final class Surveyor {
                 .setDisk(host.diskState())
                 .setWaitsForRoom(replicas.waitsForRoom())
                 .setReads(reads.get())
+                .setTimeMs(timeMillis())
                 .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))
@@ -184,6 +192,17 @@ final class Surveyor {
         return survey;
     }
 
+    private long timeMillis() {
+        long now = services.clusterTime().millis();
+        long shortfall = replicas.all().stream()
+                .mapToLong(replica -> replica.state() instanceof HomeState home
+                        ? home.time().getSkewMs() - Skew.least(home.time())
+                        : 0)
+                .max()
+                .orElse(0);
+        return now == 0 ? 0 : now - shortfall;
+    }
+
     private void addSetAside(SetAside.Listing listing, SpanSet spans, List<Found> copies, Survey.Builder survey) {
         listing.folders().forEach((folder, contents) -> {
             SavedState saved = SavedState.read(contents, services.loop().random());
@@ -194,7 +213,7 @@ final class Surveyor {
                 survey.addRestoredFolders(folder);
             }
             for (ReplicaRecord record : saved.replicas()) {
-                Found found = describe(record, copySource, spans);
+                Found found = describe(record, copySource, spans, saved.node().getVersion());
                 if (found.copy.getPartsCount() > 0) {
                     found.copy.setFolder(folder).setCluster(cluster);
                     copies.add(found);
@@ -205,19 +224,21 @@ final class Surveyor {
                 survey.addFolders(Survey.Folder.newBuilder()
                         .setCluster(cluster)
                         .setVersion(saved.node().getVersion())
+                        .setTimeMs(saved.node().getTime().getTimeMs())
                         .addAllServers(saved.servers().getServersList()));
             }
         });
         survey.addAllUnreadable(listing.unreadable());
     }
 
-    private Found describe(ReplicaRecord record, CopySource copySource, SpanSet spans) {
+    private Found describe(ReplicaRecord record, CopySource copySource, SpanSet spans, int version) {
         RaftState log = record.getRaft();
         Copy.Builder copy = Copy.newBuilder()
                 .setNode(services.node())
                 .setReplica(record.getReplica())
                 .setRange(record.getRange())
                 .setItems(record.getMeta().getItems())
+                .setTerm(version >= Protocol.SINCE_0_6 ? log.getTerm() : 0)
                 .setLastIndex(log.getBaseIndex() + log.getEntriesCount())
                 .setLastTerm(
                         log.getEntriesCount() == 0

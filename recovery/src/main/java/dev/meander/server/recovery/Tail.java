@@ -5,8 +5,11 @@ import dev.meander.protocol.PackedItems;
 import dev.meander.server.range.state.Commands;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.Cut;
 import dev.meander.wire.LogEntry;
+import dev.meander.wire.Place;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,17 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that a copy has logged and not applied. Any of them may have been acknowledged, and nobody is left to say
- * which, so a recovery takes them all, as the next leader would have.
+ * which, so a recovery applies them all. But a leader that the copy has not heard of may have replaced them. That does no
+ * harm on the ground, whose steps carry out what a home has committed. For a home, see {@link #keepCommitted}.
  */
 final class Tail {
     private final List<Command> commands = new ArrayList<>();
     private final List<ReplicaRecord> absorbed = new ArrayList<>();
     private final List<RangeDescriptor> splitOff = new ArrayList<>();
+    private int committed;
     private RangeDescriptor range;
 
-    /** {@code neighbours} finds the other copies on the same disk by range id, for a merge. */
     Tail(ReplicaRecord record, LongFunction<@Nullable ReplicaRecord> neighbours) {
+        this(record, neighbours, 0);
+    }
+
+    /** {@code neighbours} finds the other copies on the same disk by range id, for a merge. */
+    Tail(ReplicaRecord record, LongFunction<@Nullable ReplicaRecord> neighbours, long committedIndex) {
         range = record.getRange();
+        long index = record.getRaft().getBaseIndex();
         for (LogEntry entry : record.getRaft().getEntriesList()) {
             Command command = Commands.of(entry);
             if (entry.hasMembers()) {
@@ -60,12 +70,50 @@ final class Tail {
             } else if (command.getActionCase() != Command.ActionCase.ACTION_NOT_SET) {
                 commands.add(command);
             }
+            if (++index <= committedIndex) {
+                committed = commands.size();
+            }
         }
     }
 
     /** Those that change rows or spans, in order. */
     List<Command> commands() {
         return commands;
+    }
+
+    /** How many of the commands, from the first on, other copies prove to be committed. */
+    int committed() {
+        return committed;
+    }
+
+    /**
+     * Takes back from a home's state, after these entries, what they may never have committed. Its mark falls to the highest
+     * version that is known to be committed, so the pending changes above that are the ones in doubt. A drop loses a cut
+     * that this home has chosen above the mark, which any range that has been told of it still knows.
+     *
+     * @param committedMark its mark after the {@link #committed} commands
+     */
+    void keepCommitted(RangeMeta.Builder home, long committedMark) {
+        // A leader forgets, and logs as done, only what it has applied.
+        long mark = Math.max(committedMark, home.getForgotten());
+        Set<Long> ownRuns = new HashSet<>();
+        for (Command command : commands) {
+            for (Place done : command.getHome().getDoneList()) {
+                mark = Math.max(mark, done.getVersion());
+            }
+            for (Change done : command.getHome().getDonePackedList()) {
+                mark = Math.max(mark, done.getVersion() + done.getItemCount() - 1);
+            }
+            if (command.getDrop().hasOwnHome() && command.getDrop().getRun() != 0) {
+                ownRuns.add(command.getDrop().getRun());
+            }
+        }
+        home.setMark(Math.min(home.getMark(), mark));
+        for (Cut.Builder cut : home.getCutsBuilderList()) {
+            if (ownRuns.contains(cut.getRun()) && cut.getCleared() == 0 && cut.getVersion() > mark) {
+                cut.clearVersion();
+            }
+        }
     }
 
     /** The versions of the patches among the commands' steps. */

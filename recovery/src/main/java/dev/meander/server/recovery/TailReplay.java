@@ -12,6 +12,7 @@ import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -59,7 +60,9 @@ final class TailReplay {
 
     /** Gives the metas of the wanted spans. Their counts of items mean nothing. */
     List<RangeMeta> run(Tail tail, List<Span> wanted) {
-        tail.commands().forEach(this::apply);
+        tail.commands().stream().limit(tail.committed()).forEach(this::apply);
+        long committedMark = at(states.firstKey()).meta().getMark();
+        tail.commands().stream().skip(tail.committed()).forEach(this::apply);
         states.values().forEach(replay::noteDoubts);
         Changes changes = new Changes();
         for (Span span : wanted) {
@@ -70,7 +73,15 @@ final class TailReplay {
         }
         states.values().forEach(state -> state.save(changes));
         changes.replay(rows);
-        return wanted.stream().map(span -> at(span.start()).meta()).toList();
+        List<RangeMeta> metas = new ArrayList<>();
+        for (Span span : wanted) {
+            RangeMeta.Builder meta = at(span.start()).meta().toBuilder();
+            if (Span.HOMES.overlaps(span)) {
+                tail.keepCommitted(meta, committedMark);
+            }
+            metas.add(meta.build());
+        }
+        return metas;
     }
 
     private void apply(Command command) {

@@ -35,6 +35,9 @@ public final class Operator {
     /** The rows that its runs have written to their files. */
     public final List<Change> unsureRows = new ArrayList<>();
 
+    /** The time from which the deadlines of the last of those count. */
+    public long unsureMillis;
+
     /** Whether writing to those files fails. */
     public boolean diskIsFull;
 
@@ -111,11 +114,12 @@ public final class Operator {
         this.computer = cluster.network.add("operator" + world.events(), 0);
     }
 
-    private String save(List<Change> rows) {
+    private String save(List<Change> rows, long clusterMillis) {
         if (diskIsFull) {
             throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
         }
         unsureRows.addAll(rows);
+        unsureMillis = clusterMillis;
         world.count("recovery.rows-unsure", rows.size());
         return computer.address();
     }

@@ -40,6 +40,10 @@ final class DroppedLayers {
                 });
     }
 
+    long highestCut() {
+        return cuts.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    }
+
     boolean isUnderWay() {
         return underWay;
     }

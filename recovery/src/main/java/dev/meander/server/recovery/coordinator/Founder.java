@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
@@ -86,7 +85,7 @@ final class Founder {
         for (Plan.Revival revival : plan.revivals()) {
             RangeKind kind = RangeKind.of(revival.span().start());
             // The servers' maps together know all that a copy of the roster does, and what has happened since.
-            Copy source = kind == RangeKind.CONTROL ? null : Iterables.getFirst(revival.copies(), null);
+            Copy source = kind == RangeKind.CONTROL || revival.copies().isEmpty() ? null : revival.source();
             RangeDescriptor range = describe(revival, source);
             long host = Ids.nodeOf(range.getMembers().getVoters(0));
             Revive.Builder request = source == null

@@ -41,23 +41,29 @@ record ItemRepair(List<Change> departures, @Nullable Place row, Harm harm, long 
 
     /**
      * @param evidence all that is said of one name
-     * @param homeMark the highest version that its home has given out
+     * @param homeMark its home knows every change up to this version
      * @param revived the keys whose ranges may have gone back in time
      */
     static ItemRepair of(List<Evidence> evidence, long homeMark, SpanSet revived) {
         ItemName name = ItemName.of(evidence.getFirst().getName());
         Evidence home = newest(evidence, Evidence.Kind.HOME);
-        Evidence best = newest(evidence, Evidence.Kind.ITEM);
-        List<Evidence> items = evidence.stream()
-                .filter(each -> each.getKind() == Evidence.Kind.ITEM)
-                .toList();
-        long latest = evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
+        List<Evidence> items = itemsOf(evidence);
         if (home != null
                 && home.hasPending()
-                && home.getVersion() == latest
+                && home.getVersion() == latest(evidence)
                 && canFinish(name, home.getPending(), items, revived)) {
             return new ItemRepair(clearWayFor(home.getPending(), items), null, Harm.NONE, 0);
         }
+        return withoutPending(evidence, homeMark, revived);
+    }
+
+    /** Likewise, but that the home's pending change is called off. */
+    static ItemRepair withoutPending(List<Evidence> evidence, long homeMark, SpanSet revived) {
+        ItemName name = ItemName.of(evidence.getFirst().getName());
+        Evidence home = newest(evidence, Evidence.Kind.HOME);
+        Evidence best = newest(evidence, Evidence.Kind.ITEM);
+        List<Evidence> items = itemsOf(evidence);
+        long latest = latest(evidence);
         Evidence note = newest(evidence, Evidence.Kind.DELETED);
         long deleted = note == null ? 0 : note.getVersion();
         boolean listed = isListed(evidence);
@@ -98,8 +104,20 @@ record ItemRepair(List<Change> departures, @Nullable Place row, Harm harm, long 
 
     /** The same steps. If they keep the item, it counts as set back. */
     ItemRepair mayHaveMissedDelete(List<Evidence> evidence) {
-        boolean stays = row == null ? isListed(evidence) : row.getCell() != HomeRow.NOWHERE;
-        return stays && harm == Harm.NONE ? new ItemRepair(departures, row, Harm.SET_BACK, Long.MAX_VALUE) : this;
+        return keeps(evidence) && harm == Harm.NONE
+                ? new ItemRepair(departures, row, Harm.SET_BACK, Long.MAX_VALUE)
+                : this;
+    }
+
+    /** The same steps, for an item of which lost ground may have had a later row. */
+    ItemRepair mayHaveMissedWrite(List<Evidence> evidence) {
+        return harm == Harm.NONE
+                ? new ItemRepair(departures, row, keeps(evidence) ? Harm.SET_BACK : Harm.UNSURE, wanted)
+                : this;
+    }
+
+    private boolean keeps(List<Evidence> evidence) {
+        return row == null ? isListed(evidence) : row.getCell() != HomeRow.NOWHERE;
     }
 
     /** Whether the item's home says that it exists. */
@@ -171,6 +189,16 @@ record ItemRepair(List<Change> departures, @Nullable Place row, Harm harm, long 
                 .setLat(winner.getLat())
                 .setLon(winner.getLon())
                 .build();
+    }
+
+    private static List<Evidence> itemsOf(List<Evidence> evidence) {
+        return evidence.stream()
+                .filter(each -> each.getKind() == Evidence.Kind.ITEM)
+                .toList();
+    }
+
+    private static long latest(List<Evidence> evidence) {
+        return evidence.stream().mapToLong(Evidence::getVersion).max().orElseThrow();
     }
 
     private static @Nullable Evidence newest(List<Evidence> evidence, Evidence.Kind kind) {

@@ -44,7 +44,7 @@ final class Lending {
     private final Session session;
     private final Plan plan;
     private final DamageLists damageLists;
-    private final UnsureFile file;
+    private final Report report;
     private final long batchBytes;
     private final Set<Copy> borrowers = new HashSet<>();
 
@@ -54,11 +54,11 @@ final class Lending {
     private Spares spares;
 
     /** @param batchBytes how much memory the spares that are traced at a time may take */
-    Lending(Session session, Plan plan, DamageLists damageLists, UnsureFile file, long batchBytes) {
+    Lending(Session session, Plan plan, Report report, long batchBytes) {
         this.session = session;
         this.plan = plan;
-        this.damageLists = damageLists;
-        this.file = file;
+        this.damageLists = report.damageLists;
+        this.report = report;
         this.batchBytes = batchBytes;
         this.spares = new Spares(batchBytes);
     }
@@ -236,13 +236,9 @@ final class Lending {
         Set<Place> wanted = Set.copyOf(unsure);
         List<Long> versions = unsure.stream().map(Place::getVersion).toList();
         return eachPage(source.lender(), source.span(), versions, page -> {
-            List<Change> rows = page.stream()
+            report.saveUnsure(page.stream()
                     .filter(row -> wanted.contains(Loans.placeOf(row)))
-                    .toList();
-            if (!rows.isEmpty()) {
-                damageLists.addFile(file.append(rows));
-                rows.forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.UNSURE));
-            }
+                    .toList());
             return completedFuture(null);
         });
     }

@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.wire.Change;
+import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.StepReply;
 import java.util.ArrayDeque;
@@ -21,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * they are saved, and revived ground may lack any of their steps, so it must not answer before it has them all.
  *
  * <p>The steps are those that the home would send, and the home itself renumbers a change that meets a floor. Each stays
- * pending, so the home repeats it after its release, as a new leader would, and that changes nothing.
+ * pending, so the home repeats it after its release, as a new leader would, and that changes nothing. The comparison must
+ * have taken every {@link LeftOutChange} away first.
  */
 final class PendingWrites {
     /** @param change as its home has it */
@@ -42,6 +45,13 @@ final class PendingWrites {
     /** Once the homes have their new marks and cuts, on which renumbering depends. */
     CompletableFuture<Void> finish(Span homes) {
         return session.walk(homes, rest -> finish(rest.start(), RecoveryRequest.Pending.newBuilder()));
+    }
+
+    /** A page of the changes that the item's home has, from this version on. The home must be held. */
+    CompletableFuture<List<Change>> read(ItemName name, long version) {
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder();
+        request.getPendingBuilder().setAfterVersion(version - 1);
+        return session.askLeader(name.homeKey(), request).thenApply(RecoveryReply::getFoundList);
     }
 
     /** A change that is renumbered comes again in a later page. */

@@ -17,6 +17,7 @@ import dev.meander.server.range.store.Remnants;
 import dev.meander.wire.Copy;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RecoveryReply.Survey;
@@ -72,7 +73,39 @@ record Plan(
      * @param former the newest descriptor that anybody remembers for its first key
      * @param copies of any of its keys, the best first; none if it starts empty
      */
-    record Revival(Span span, @Nullable RangeDescriptor former, List<Copy> copies) {}
+    record Revival(Span span, @Nullable RangeDescriptor former, List<Copy> copies) {
+        /** The best copy, which there must be. That of a home says how far its log is known to be committed. */
+        Copy source() {
+            Copy best = copies.getFirst();
+            return Span.HOMES.overlaps(span)
+                    ? best.toBuilder().setCommittedIndex(committedIndex(best)).build()
+                    : best;
+        }
+
+        /** Raft's own rule: a majority of the voters has taken the entry in its own term. 0 amid a change of the range. */
+        private long committedIndex(Copy best) {
+            Members members = best.getRange().getMembers();
+            if (best.getPartsCount() != 1
+                    || !best.getParts(0).getMembers().equals(members)
+                    || members.getOldVotersCount() > 0) {
+                return 0;
+            }
+            return members.getVotersList().stream()
+                    .map(voter -> copies.stream()
+                            .filter(copy ->
+                                    copy.getRange().getId() == best.getRange().getId()
+                                            && copy.getReplica() == voter
+                                            && copy.getLastTerm() == best.getLastTerm()
+                                            && copy.getTerm() == best.getLastTerm())
+                            .mapToLong(Copy::getLastIndex)
+                            .max()
+                            .orElse(0))
+                    .sorted(Comparator.reverseOrder())
+                    .skip(members.getVotersCount() / 2)
+                    .findFirst()
+                    .orElse(0L);
+        }
+    }
 
     /** One of the ranges that a copy's log ends in. */
     private record Part(Copy copy, RangeDescriptor range, Span span, SpanSet damaged) {}

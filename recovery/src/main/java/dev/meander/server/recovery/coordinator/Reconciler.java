@@ -19,6 +19,7 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
+import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.recovery.EvidenceOrder;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
@@ -57,9 +58,10 @@ final class Reconciler {
 
     private final Session session;
     private final Claims claims;
+    private final PendingWrites pending;
     private final SpanSet revived;
+    private final SpanSet behind;
     private final SpanSet badBlocks;
-    private final UnsureFile file;
     private final long passBytes;
     private final Consumer<String> progress;
     private final long items;
@@ -72,23 +74,25 @@ final class Reconciler {
     private final DroppedLayers drops = new DroppedLayers();
 
     /**
-     * @param revived the keys whose ranges may have gone back in time
+     * @param revived the keys whose ranges have been founded anew, and so may have gone back in time
+     * @param behind those, and the keys of any other ranges that may lack saved writes
      * @param badBlocks the keys at which the ground may lack rows that its copies once had
      * @param items about how many there are
      */
     Reconciler(
             Session session,
             SpanSet revived,
+            SpanSet behind,
             SpanSet badBlocks,
-            UnsureFile file,
             long items,
             long passBytes,
             Consumer<String> progress) {
         this.session = session;
         this.claims = new Claims(session);
+        this.pending = new PendingWrites(session, claims);
         this.revived = revived;
+        this.behind = behind;
         this.badBlocks = badBlocks;
-        this.file = file;
         this.passBytes = passBytes;
         this.progress = progress;
         this.items = items;
@@ -96,7 +100,7 @@ final class Reconciler {
 
     /** Of everything that has been read. */
     long highestVersion() {
-        return highestVersion;
+        return Math.max(highestVersion, drops.highestCut());
     }
 
     /**
@@ -155,7 +159,7 @@ final class Reconciler {
 
     /** After mending, which leaves alone the changes that homes can finish. They must be held. */
     CompletableFuture<Void> finishPending(List<Span> homes) {
-        return session.each(homes, new PendingWrites(session, claims)::finish);
+        return session.each(homes, pending::finish);
     }
 
     /**
@@ -181,6 +185,7 @@ final class Reconciler {
                     unsure.removeAll(rescue.found().keySet());
                     return recall(suspects, rescue);
                 })
+                .thenCompose(rescue -> saveLeftOut(suspects, rescue, report))
                 .thenCompose(rescue -> {
                     Map<Boolean, List<Suspect>> covered =
                             suspects.stream().collect(partitioningBy(suspect -> rescue.covers(suspect.name())));
@@ -222,6 +227,30 @@ final class Reconciler {
                 .thenApply(_ -> rescue);
     }
 
+    /** Writes to the file those changes of this round that are called off, and that may have been saved. */
+    private CompletableFuture<Rescue> saveLeftOut(List<Suspect> suspects, Rescue rescue, Report report) {
+        Map<ByteString, Long> wanted = new LinkedHashMap<>();
+        for (Suspect suspect : suspects) {
+            if (suspect.leftOut != null && suspect.leftOut.mayBeLastRow() && rescue.covers(suspect.name())) {
+                wanted.put(suspect.name(), suspect.leftOut.version());
+            }
+        }
+        Consumer<List<Change>> save = page -> report.saveUnsure(page.stream()
+                .filter(change -> wanted.remove(change.getName(), change.getVersion()))
+                .toList());
+        List<ByteString> oldestFirst = wanted.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
+        return session.inTurn(oldestFirst.iterator(), name -> {
+                    Long version = wanted.get(name);
+                    return version == null
+                            ? completedFuture(null)
+                            : pending.read(ItemName.of(name), version).thenAccept(save);
+                })
+                .thenApply(_ -> rescue);
+    }
+
     /** @param unsure the items whose rows in {@code found} go to the {@link UnsureFile}, and not back to the ground */
     private CompletableFuture<Void> mend(
             List<Suspect> suspects, Map<ByteString, Change> found, Set<ByteString> unsure, Key counted, Report report) {
@@ -234,8 +263,10 @@ final class Reconciler {
             ItemRepair.Harm harm = itemRepair.harm();
             Change row = found.get(suspect.name());
             Change rescued = row != null && row.getVersion() >= itemRepair.wanted() ? row : null;
-            if (rescued != null && unsure.contains(suspect.name())) {
-                unsureRows.add(rescued);
+            if (rescued != null && (unsure.contains(suspect.name()) || mayBeDeleted(suspect, rescued))) {
+                if (!suspect.hasRowInFile()) {
+                    unsureRows.add(rescued);
+                }
                 harm = ItemRepair.Harm.UNSURE;
             } else if (rescued != null) {
                 boolean older = suspect.evidence.stream().anyMatch(each -> each.getVersion() > rescued.getVersion());
@@ -246,20 +277,20 @@ final class Reconciler {
                 // Under its own version, the ground would take it for a step that comes late.
                 highestVersion = Math.max(highestVersion, session.clock()) + 1;
                 arrivals.add(rescued.toBuilder().setVersion(highestVersion).build());
-                itemRepair = ItemRepair.of(
+                itemRepair = ItemRepair.withoutPending(
                         Stream.concat(suspect.evidence.stream(), Stream.of(evidenceOf(arrivals.getLast())))
                                 .toList(),
-                        suspect.homeMark,
+                        suspect.markAt.applyAsLong(ItemName.of(suspect.name()).homeKey()),
                         revived);
             }
             departures.addAll(itemRepair.departures());
             Optional.ofNullable(itemRepair.row()).ifPresent(rows::add);
             boolean mayBeDeleted = harm == ItemRepair.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
-            report.mended(ItemName.of(suspect.name()), mayBeDeleted ? ItemRepair.Harm.UNSURE : harm);
+            report.mended(
+                    ItemName.of(suspect.name()),
+                    mayBeDeleted || suspect.hasRowInFile() ? ItemRepair.Harm.UNSURE : harm);
         }
-        if (!unsureRows.isEmpty()) {
-            report.damageLists.addFile(file.append(unsureRows));
-        }
+        report.saveUnsure(unsureRows);
         return report.damageLists
                 .save(counted)
                 .thenCompose(_ -> step(arrivals))
@@ -272,6 +303,23 @@ final class Reconciler {
                                 key,
                                 RecoveryRequest.newBuilder()
                                         .setMend(HomeMend.newBuilder().addAllRows(batch)))));
+    }
+
+    /**
+     * Whether the ground may have forgotten a delete that came after this row, and that its home has missed. The ground to
+     * which the last trace of the item leads has then forgotten later notes, and has no bad block to account for the row.
+     */
+    private boolean mayBeDeleted(Suspect suspect, Change row) {
+        ItemName name = ItemName.of(suspect.name());
+        Evidence last = Stream.concat(suspect.evidence.stream(), Stream.of(evidenceOf(row)))
+                .filter(each -> each.getKind() != Evidence.Kind.DELETED && each.getCell() != HomeRow.NOWHERE)
+                .max(EvidenceOrder.BY_AGE)
+                .orElseThrow();
+        Key key = name.groundKey(last.getCell());
+        return (suspect.leftOut != null && suspect.leftOut.mayBeDeleted())
+                || (revived.contains(name.homeKey())
+                        && suspect.markAt.applyAsLong(key) >= last.getVersion()
+                        && !badBlocks.contains(key));
     }
 
     private static Evidence evidenceOf(Change arrival) {
@@ -294,11 +342,16 @@ final class Reconciler {
     /** An item that something must be done or said about. */
     private record Suspect(
             List<Evidence> evidence,
-            long homeMark,
+            ToLongFunction<Key> markAt,
             ItemRepair itemRepair,
+            @Nullable LeftOutChange leftOut,
             @Nullable Place keptRow) {
         ByteString name() {
             return evidence.getFirst().getName();
+        }
+
+        boolean hasRowInFile() {
+            return leftOut != null && leftOut.mayBeLastRow();
         }
     }
 
@@ -338,15 +391,22 @@ final class Reconciler {
         ToLongFunction<Key> markAt =
                 key -> requireNonNull(marks.floorEntry(key)).getValue();
         List<Suspect> suspects = new ArrayList<>();
-        some.forEach((name, evidence) -> {
+        some.forEach((name, all) -> {
             long mark = markAt.applyAsLong(name.homeKey());
-            ItemRepair itemRepair = ItemRepair.of(evidence, mark, revived);
+            LeftOutChange leftOut = revived.contains(name.homeKey()) ? LeftOutChange.of(all, markAt, behind) : null;
+            List<Evidence> evidence = leftOut == null ? all : leftOut.evidence();
+            ItemRepair itemRepair = leftOut == null
+                    ? ItemRepair.of(evidence, mark, revived)
+                    : ItemRepair.withoutPending(evidence, mark, revived);
+            if (leftOut != null && leftOut.inDoubt()) {
+                itemRepair = itemRepair.mayHaveMissedWrite(evidence);
+            }
             if (drops.isInDoubt(name, evidence)) {
                 itemRepair = itemRepair.mayHaveMissedDelete(evidence);
             }
             if (itemRepair.changesAnything()
                     || (itemRepair.harm() != ItemRepair.Harm.NONE && !isOutlived(evidence, markAt))) {
-                suspects.add(new Suspect(evidence, mark, itemRepair, itemRepair.keptRow(evidence, markAt)));
+                suspects.add(new Suspect(evidence, markAt, itemRepair, leftOut, itemRepair.keptRow(evidence, markAt)));
             }
         });
         return suspects;

@@ -60,7 +60,6 @@ public final class Recovery {
     private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
-    private final UnsureFile unsure;
     private final GivenUpDisks givenUp;
 
     /** Where some disks have been restored from copies, others may have been too, and serve. */
@@ -83,8 +82,7 @@ public final class Recovery {
         this.surveys = new Census.Taker(session, seeds, cluster);
         this.passBytes = passBytes;
         this.progress = progress;
-        this.report = new Report(session);
-        this.unsure = unsure;
+        this.report = new Report(session, unsure);
         this.givenUp = new GivenUpDisks(session);
     }
 
@@ -225,8 +223,7 @@ public final class Recovery {
         return fence(state, consent).thenCompose(fenced -> {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             Founder founder = new Founder(session, fenced.census);
-            return founder.revive(
-                            fenced.plan, new Lending(session, fenced.plan, report.damageLists, unsure, passBytes / 4))
+            return founder.revive(fenced.plan, new Lending(session, fenced.plan, report, passBytes / 4))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));
@@ -433,9 +430,10 @@ public final class Recovery {
                                 .flatMap(revival -> revival.copies().stream().limit(1)))
                 .mapToLong(Copy::getItems)
                 .sum();
-        // Each item is counted at its home and on the ground. Held ground has always been revived.
+        // Each item is counted at its home and on the ground.
+        SpanSet behind = sawOldDisks ? new SpanSet(List.of(Span.ALL)) : session.revived();
         return new Reconciler(
-                session, session.held(), report.damageLists.badBlocks(), unsure, items / 2, passBytes, progress);
+                session, session.revived(), behind, report.damageLists.badBlocks(), items / 2, passBytes, progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

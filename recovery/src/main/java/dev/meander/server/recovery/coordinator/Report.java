@@ -8,6 +8,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Change;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
@@ -28,13 +29,15 @@ final class Report {
     String code = "";
 
     private final Session session;
+    private final UnsureFile file;
     private final Set<String> givenUp = new TreeSet<>();
     private List<Findings.LostRange> lost = List.of();
     private List<String> unreadable = List.of();
     private boolean unfinished;
     private long disagreements;
 
-    Report(Session session) {
+    Report(Session session, UnsureFile file) {
+        this.file = file;
         this.session = session;
         this.damageLists = new DamageLists(losses -> session.leaveWith(
                 session.answering(), RecoveryRequest.newBuilder().setLosses(losses)));
@@ -65,6 +68,14 @@ final class Report {
     void mended(ItemName name, ItemRepair.Harm harm) {
         disagreements++;
         damageLists.add(name, harm);
+    }
+
+    /** Writes the rows to the file, and lists their items. */
+    void saveUnsure(List<Change> rows) {
+        if (!rows.isEmpty()) {
+            damageLists.addFile(file.append(rows, session.clusterMillis()));
+            rows.forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.UNSURE));
+        }
     }
 
     /** False if all that is left of an earlier run is to show its lists. */

@@ -71,6 +71,8 @@ final class Session {
     private final Map<String, Long> occupants = new TreeMap<>();
 
     private long clock;
+    private long liveMillis;
+    private long savedMillis;
     private long progressNanos;
 
     Session(Loop loop, Network network) {
@@ -86,6 +88,21 @@ final class Session {
     /** The latest reading of any server's version clock. */
     long clock() {
         return clock;
+    }
+
+    /**
+     * The earliest cluster time that a server has given in this run, so that no time to live is cut short. If none knows it,
+     * the latest that a set-aside folder had reached. Servers of 0.5.0 give neither, and their version clock stands in.
+     */
+    long clusterMillis() {
+        return liveMillis != 0 ? liveMillis : savedMillis != 0 ? savedMillis : clock / 1000;
+    }
+
+    private void learnTime(RecoveryReply.Survey survey) {
+        if (survey.getTimeMs() != 0 && (liveMillis == 0 || survey.getTimeMs() < liveMillis)) {
+            liveMillis = survey.getTimeMs();
+        }
+        survey.getFoldersList().forEach(folder -> savedMillis = Math.max(savedMillis, folder.getTimeMs()));
     }
 
     void answersAt(long node, String address) {
@@ -139,6 +156,7 @@ final class Session {
         boolean watched = timeoutNanos > SLOW_NANOS;
         calls.call(address, request, watched ? NEVER_NANOS : timeoutNanos, message -> {
             clock = Math.max(clock, message.getClock());
+            learnTime(message.getRecoveryReply().getSurvey());
             reply.complete(message);
         });
         if (watched) {

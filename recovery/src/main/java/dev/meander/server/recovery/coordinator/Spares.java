@@ -84,7 +84,7 @@ final class Spares {
 
         /** Whether nothing at all is known of it. */
         boolean isUntraced() {
-            return trace == null;
+            return trace == null && !homeUnsure;
         }
 
         /** Whether its last known write has taken it to a bad block, or is a patch that may have started in one. */

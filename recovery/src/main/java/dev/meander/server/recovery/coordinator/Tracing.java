@@ -10,7 +10,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Wire;
+import dev.meander.server.recovery.EvidenceOrder;
 import dev.meander.server.recovery.coordinator.Spares.Spare;
+import dev.meander.wire.Evidence;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.Collection;
@@ -77,7 +79,13 @@ final class Tracing {
         TreeMap<Key, Long> marks = new TreeMap<>();
         return EvidenceScan.run(session, homes, () -> Span.HOMES, only(asked), (start, page) -> {
                     marks.put(start, page.getMark());
-                    page.getEvidenceList().forEach(spares::learn);
+                    for (Evidence row : page.getEvidenceList()) {
+                        if (EvidenceOrder.mayBeUncommitted(row, page.getMark())) {
+                            spares.homeUnsure(row.getName());
+                        } else {
+                            spares.learn(row);
+                        }
+                    }
                     if (sound.contains(start)) {
                         page.getEvidenceList().forEach(row -> spares.learnFromSoundHome(row, sound));
                     }
@@ -115,9 +123,7 @@ final class Tracing {
     }
 
     private static RecoveryRequest.Deny.Builder wholeOf(Plan.Revival revival) {
-        return RecoveryRequest.Deny.newBuilder()
-                .setWitness(revival.copies().getFirst())
-                .setSpan(Wire.of(revival.span()));
+        return RecoveryRequest.Deny.newBuilder().setWitness(revival.source()).setSpan(Wire.of(revival.span()));
     }
 
     /** That the best copy denies them at their keys is known. */

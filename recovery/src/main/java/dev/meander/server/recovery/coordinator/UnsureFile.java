@@ -4,14 +4,15 @@ import dev.meander.wire.Change;
 import java.util.List;
 
 /**
- * Where a run puts the rows that it is unsure of. Each is a kept row, or is on a copy that is about to be replaced. The new ranges will
+ * Where a run puts the rows that it is unsure of. Each is a kept row, a change that is called off, or on a copy that is not the best. The new ranges will
  * not have it, and nothing proves that its item was deleted or has a later row.
  */
 public interface UnsureFile {
     /**
      * Returns once the rows are safe from a loss of power, and says where they are, for a person.
      *
+     * @param clusterMillis the time from which their deadlines count
      * @throws RecoveryException if they cannot be saved
      */
-    String append(List<Change> rows);
+    String append(List<Change> rows, long clusterMillis);
 }
