@@ -52,13 +52,15 @@ public final class Feed {
     private final Start start;
     private final int limit;
     private final Duration wait;
+    private final boolean itemized;
 
-    private Feed(FeedSpec spec, @Nullable String cursor, Start start, int limit, Duration wait) {
+    private Feed(FeedSpec spec, @Nullable String cursor, Start start, int limit, Duration wait, boolean itemized) {
         this.spec = spec;
         this.cursor = cursor;
         this.start = start;
         this.limit = limit;
         this.wait = wait;
+        this.itemized = itemized;
     }
 
     /** The changes of these layers from now on: its page has none, and a cursor. */
@@ -79,7 +81,8 @@ public final class Feed {
     }
 
     public static Feed ofAllLayers() {
-        return new Feed(new FeedSpec(List.of(), null, Span.HOMES), null, Start.NOW, DEFAULT_LIMIT, Duration.ZERO);
+        return new Feed(
+                new FeedSpec(List.of(), null, Span.HOMES), null, Start.NOW, DEFAULT_LIMIT, Duration.ZERO, false);
     }
 
     /** Only the puts to this circle, and the deletes in it. A move out of it is not among them, but a {@link Watch} gives it. */
@@ -113,17 +116,17 @@ public final class Feed {
 
     /** Goes on from a page's cursor. That of a feed without an area or a slice may be given to one with them. */
     public Feed after(String cursor) {
-        return new Feed(spec, requireNonNull(cursor), Start.NOW, limit, wait);
+        return new Feed(spec, requireNonNull(cursor), Start.NOW, limit, wait, itemized);
     }
 
     /** In place of a cursor: begins with each item as a put. One that changes before its turn begins with that change. */
     public Feed fromSnapshot() {
-        return new Feed(spec, null, Start.SNAPSHOT, limit, wait);
+        return new Feed(spec, null, Start.SNAPSHOT, limit, wait, itemized);
     }
 
     /** Likewise, but its page has only the cursor at which the snapshot begins, to be saved before any item has an effect. */
     public Feed beforeSnapshot() {
-        return new Feed(spec, null, Start.BEFORE_SNAPSHOT, limit, wait);
+        return new Feed(spec, null, Start.BEFORE_SNAPSHOT, limit, wait, itemized);
     }
 
     /** The most changes in a page. It also ends at 16 MiB. */
@@ -131,7 +134,7 @@ public final class Feed {
         if (limit < 1 || limit > MAX_LIMIT) {
             throw Checks.invalid("limit must be from 1 to " + MAX_LIMIT + ", not " + limit);
         }
-        return new Feed(spec, cursor, start, limit, wait);
+        return new Feed(spec, cursor, start, limit, wait, itemized);
     }
 
     /** For how long a call waits if there is no change. The client's timeout does not count that time. */
@@ -139,11 +142,20 @@ public final class Feed {
         if (wait.isNegative() || wait.compareTo(MAX_WAIT) > 0) {
             throw Checks.invalid("a feed waits from 0 to " + MAX_WAIT.toSeconds() + " s");
         }
-        return new Feed(spec, cursor, start, limit, wait);
+        return new Feed(spec, cursor, start, limit, wait, itemized);
+    }
+
+    /**
+     * For a consumer that passes changes on one by one. Each has {@linkplain ChangePage#cursors a cursor of its own}, and
+     * is of one item: a drop comes as a delete of each item, with the drop's version. An item that the drop found in the
+     * middle of a move, and so at two places, gets that delete twice.
+     */
+    public Feed itemized() {
+        return new Feed(spec, cursor, start, limit, wait, true);
     }
 
     BiConsumer<Scope, Consumer<ChangePage>> poll() {
-        return Poll.of(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
+        return Poll.of(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait, itemized);
     }
 
     private Feed in(Area area) {
@@ -151,6 +163,6 @@ public final class Feed {
     }
 
     private Feed with(FeedSpec other) {
-        return new Feed(other, cursor, start, limit, wait);
+        return new Feed(other, cursor, start, limit, wait, itemized);
     }
 }

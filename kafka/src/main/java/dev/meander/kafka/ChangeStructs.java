@@ -1,8 +1,11 @@
 package dev.meander.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
+import java.util.Base64;
 import java.util.Map;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -39,7 +42,7 @@ final class ChangeStructs {
     }
 
     static Struct value(ItemChange change) {
-        Struct value = new Struct(VALUE)
+        Struct value = new Printable()
                 .put("op", change.op().label())
                 .put("layer", change.layer())
                 .put("id", change.id())
@@ -59,11 +62,43 @@ final class ChangeStructs {
                         .put("booleans", fields(item, Boolean.class));
     }
 
+    /** No layer has an empty name. */
+    static Struct heartbeatKey(String slice) {
+        return new Struct(KEY).put("layer", "").put("id", slice);
+    }
+
+    /** It has a change's schema, since it must pass the transforms and converters that were chosen for changes. */
+    static Struct heartbeat(String slice, String cursor) {
+        return new Printable()
+                .put("op", "heartbeat")
+                .put("layer", "")
+                .put("id", slice)
+                .put("version", 0L)
+                .put("value", cursor.getBytes(UTF_8));
+    }
+
     private static Map<String, Object> fields(Item item, Class<?> type) {
         return Maps.filterValues(item.fields(), type::isInstance);
     }
 
     private static Schema mapOf(Schema values) {
         return SchemaBuilder.map(Schema.STRING_SCHEMA, values).optional().build();
+    }
+
+    /** Kafka's {@code StringConverter} sends a struct's text, which would have the address of a byte array. */
+    private static final class Printable extends Struct {
+        Printable() {
+            super(VALUE);
+        }
+
+        @Override
+        public String toString() {
+            return get("value") instanceof byte[] value
+                    ? super.toString()
+                            .replace(
+                                    String.valueOf((Object) value),
+                                    Base64.getEncoder().encodeToString(value))
+                    : super.toString();
+        }
     }
 }

@@ -1,16 +1,18 @@
 package dev.meander.kafka;
 
+import com.google.common.base.Throwables;
+import dev.meander.client.MeanderClient;
 import dev.meander.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
-import org.apache.kafka.connect.source.SourceTask;
 
 /** Sends the change feed to a topic, with one task for each slice. */
 public final class MeanderSourceConnector extends SourceConnector {
@@ -31,26 +33,41 @@ public final class MeanderSourceConnector extends SourceConnector {
         return MeanderSourceTask.class;
     }
 
-    /** Only the end of a page has a cursor, so a transaction must end there too. */
+    /** Each record has a cursor of its own, so a transaction may end anywhere. */
     @Override
     public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> config) {
-        return config.getOrDefault(SourceTask.TRANSACTION_BOUNDARY_CONFIG, "poll")
-                        .equalsIgnoreCase("poll")
-                ? ExactlyOnceSupport.SUPPORTED
-                : ExactlyOnceSupport.UNSUPPORTED;
+        return ExactlyOnceSupport.SUPPORTED;
+    }
+
+    /** A task would take wrong addresses for an outage, and wait. */
+    @Override
+    public Config validate(Map<String, String> settings) {
+        Map<String, ConfigValue> values = config().validateAll(settings);
+        if (values.values().stream().allMatch(value -> value.errorMessages().isEmpty())) {
+            SourceConfig config = new SourceConfig(settings);
+            Map<String, String> faults = config.conflicts();
+            try (MeanderClient client = config.connect()) {
+                client.async().ready().join();
+            } catch (RuntimeException e) {
+                faults.put(
+                        SourceConfig.SERVERS,
+                        "cannot connect: " + Throwables.getRootCause(e).getMessage());
+            }
+            faults.forEach((name, why) ->
+                    values.computeIfAbsent(name, ConfigValue::new).addErrorMessage(why));
+        }
+        return new Config(List.copyOf(values.values()));
     }
 
     @Override
     public void start(Map<String, String> config) {
+        new SourceConfig(config).refuseConflicts();
         properties = config;
     }
 
     @Override
     public List<Map<String, String>> taskConfigs(int maxTasks) {
         int slices = new SourceConfig(properties).getInt(SourceConfig.SLICES);
-        if (maxTasks < slices) {
-            throw new ConnectException("tasks.max must be at least " + SourceConfig.SLICES + ", which is " + slices);
-        }
         List<Map<String, String>> tasks = new ArrayList<>();
         for (int slice = 0; slice < slices; slice++) {
             tasks.add(new HashMap<>(properties));

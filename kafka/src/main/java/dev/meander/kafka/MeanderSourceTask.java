@@ -14,14 +14,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one slice, a page for each poll. */
+/**
+ * Reads one slice, a page for each poll. Connect may filter out any record, send any two to different partitions, and save
+ * the offset of whichever it sent last. So each record is of one item, and has the cursor just after it.
+ */
 public final class MeanderSourceTask extends SourceTask {
     private static final String CURSOR = "cursor";
     private static final String SLICES = "slices";
@@ -32,17 +36,20 @@ public final class MeanderSourceTask extends SourceTask {
     /** Connect saves an offset only with a record, and the cursor of the last change would expire. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
+    private @Nullable SourceConfig config;
     private @Nullable MeanderClient client;
     private Feed feed = Feed.ofAllLayers();
     private Map<String, String> partition = Map.of();
     private String topic = "";
+    private String slice = "";
     private String slices = "";
-    private boolean snapshot;
     private @Nullable String cursor;
     private long heartbeatNanos = System.nanoTime();
 
     /** No change is sent before Connect has saved one. After a crash the feed would begin anew, and never undo that change. */
     private boolean hasOffset;
+
+    private volatile boolean heartbeatDropped;
 
     @Override
     public String version() {
@@ -51,13 +58,14 @@ public final class MeanderSourceTask extends SourceTask {
 
     @Override
     public void start(Map<String, String> properties) {
-        SourceConfig config = new SourceConfig(properties);
-        String slice = requireNonNull(properties.get(SourceConfig.SLICE));
+        config = new SourceConfig(properties);
+        config.refuseConflicts();
+        slice = requireNonNull(properties.get(SourceConfig.SLICE));
         feed = config.feed()
                 .slice(Integer.parseInt(slice), config.getInt(SourceConfig.SLICES))
+                .itemized()
                 .waitUpTo(WAIT);
         topic = config.getString(SourceConfig.TOPIC);
-        snapshot = config.getBoolean(SourceConfig.SNAPSHOT);
         // It names neither the layers nor the number of slices, so that a change of those finds the old offset and
         // fails.
         partition = Map.of("slice", slice);
@@ -71,27 +79,51 @@ public final class MeanderSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
+        if (heartbeatDropped) {
+            throw new ConnectException(
+                    "a transform has dropped a heartbeat, without which Connect saves no cursor. Give it a"
+                            + " predicate that spares the topic " + heartbeatTopic());
+        }
         ChangePage page = nextPage();
-        Map<String, String> before = cursor == null ? Map.of() : Map.of(CURSOR, cursor, SLICES, slices);
-        Map<String, String> after = Map.of(CURSOR, page.cursor(), SLICES, slices);
         cursor = page.cursor();
         List<SourceRecord> records = new ArrayList<>();
         for (ItemChange change : page.changes()) {
-            boolean last = records.size() + 1 == page.changes().size();
-            records.add(new SourceRecord(
-                    partition,
-                    last ? after : before,
-                    topic,
-                    ChangeStructs.KEY,
-                    ChangeStructs.key(change),
-                    ChangeStructs.VALUE,
-                    ChangeStructs.value(change)));
+            String after = page.cursors().get(records.size());
+            records.add(record(topic, ChangeStructs.key(change), ChangeStructs.value(change), after));
         }
-        if (records.isEmpty() && System.nanoTime() - heartbeatNanos >= 0) {
+        // Also beside changes, which may all be filtered out.
+        if (System.nanoTime() - heartbeatNanos >= 0) {
             heartbeatNanos = System.nanoTime() + HEARTBEAT.toNanos();
-            records.add(new SourceRecord(partition, after, topic + ".heartbeats", Schema.STRING_SCHEMA, cursor));
+            records.add(record(
+                    heartbeatTopic(),
+                    ChangeStructs.heartbeatKey(slice),
+                    ChangeStructs.heartbeat(slice, cursor),
+                    cursor));
         }
         return records;
+    }
+
+    /** Connect only logs what this throws. A record that it has not sent has no metadata. */
+    @Override
+    public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+        if (metadata == null && record.topic().equals(heartbeatTopic())) {
+            heartbeatDropped = true;
+        }
+    }
+
+    private String heartbeatTopic() {
+        return topic + ".heartbeats";
+    }
+
+    private SourceRecord record(String to, Struct key, Struct value, String after) {
+        return new SourceRecord(
+                partition,
+                Map.of(CURSOR, after, SLICES, slices),
+                to,
+                ChangeStructs.KEY,
+                key,
+                ChangeStructs.VALUE,
+                value);
     }
 
     private ChangePage nextPage() throws InterruptedException {
@@ -106,14 +138,51 @@ public final class MeanderSourceTask extends SourceTask {
             return new ChangePage(List.of(), cursor, true);
         }
         try {
-            return requireNonNull(client)
-                    .changes(cursor != null ? feed.after(cursor) : snapshot ? feed.beforeSnapshot() : feed);
+            return cursor == null ? firstPage() : requireNonNull(client).changes(feed.after(cursor));
         } catch (MeanderException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED) {
-                throw new ConnectException(e.getMessage(), e);
+            failUnlessPassing(e);
+            if (cursor != null && e.code() == ErrorCode.UNAVAILABLE) {
+                failIfReplaced(cursor);
             }
             Thread.sleep(WAIT.toMillis());
             throw new RetriableException(e.getMessage(), e);
+        }
+    }
+
+    /**
+     * A task cannot tell whether an earlier one crashed before its first offset was saved. So it must not begin "now", which
+     * would skip the changes since that one's start.
+     */
+    private ChangePage firstPage() {
+        MeanderClient reader = requireNonNull(client);
+        if (requireNonNull(config).getBoolean(SourceConfig.SNAPSHOT)) {
+            return reader.changes(feed.beforeSnapshot());
+        }
+        String start = config.getString(SourceConfig.CURSOR);
+        if (start.isEmpty()) {
+            throw new ConnectException(
+                    "without a snapshot, a new connector needs a cursor to begin at. For this moment, set "
+                            + SourceConfig.CURSOR + "="
+                            + reader.changes(config.feed()).cursor());
+        }
+        // Any later task would begin here too.
+        hasOffset = true;
+        cursor = start;
+        return reader.changes(feed.after(start));
+    }
+
+    /** A client keeps to one cluster, and takes another's servers for down. A new one finds out who has the addresses now. */
+    private void failIfReplaced(String after) {
+        try (MeanderClient fresh = requireNonNull(config).connect()) {
+            ChangePage unused = fresh.changes(feed.after(after).limit(1));
+        } catch (MeanderException e) {
+            failUnlessPassing(e);
+        }
+    }
+
+    private static void failUnlessPassing(MeanderException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED) {
+            throw new ConnectException(e.getMessage(), e);
         }
     }
 

@@ -1,14 +1,17 @@
 package dev.meander.kafka;
 
+import com.google.common.primitives.Ints;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.net.Security;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.connect.errors.ConnectException;
 
 /** The connector's settings. */
 final class SourceConfig extends AbstractConfig {
@@ -16,11 +19,15 @@ final class SourceConfig extends AbstractConfig {
     static final String CREDENTIALS = "meander.credentials";
     static final String LAYERS = "meander.layers";
     static final String SNAPSHOT = "meander.snapshot";
+    static final String CURSOR = "meander.cursor";
     static final String SLICES = "meander.slices";
     static final String TOPIC = "topic";
 
     /** Only a task has it. */
     static final String SLICE = "meander.slice";
+
+    private static final String MAX_TASKS = "tasks.max";
+    private static final String TOLERANCE = "errors.tolerance";
 
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(SERVERS, ConfigDef.Type.STRING, Importance.HIGH, "Some servers, as HOST:PORT,...")
@@ -43,6 +50,12 @@ final class SourceConfig extends AbstractConfig {
                     Importance.MEDIUM,
                     "Without an offset, begin with every item.")
             .define(
+                    CURSOR,
+                    ConfigDef.Type.STRING,
+                    "",
+                    Importance.MEDIUM,
+                    "Without an offset or a snapshot, begin after this.")
+            .define(
                     SLICES,
                     ConfigDef.Type.INT,
                     1,
@@ -52,6 +65,32 @@ final class SourceConfig extends AbstractConfig {
 
     SourceConfig(Map<String, String> properties) {
         super(DEFINITION, properties);
+    }
+
+    /** Why the connector could not keep its promises with these settings, by the one to change. */
+    Map<String, String> conflicts() {
+        Map<String, String> all = originalsStrings();
+        Map<String, String> conflicts = new TreeMap<>();
+        Integer tasks = Ints.tryParse(all.getOrDefault(MAX_TASKS, "1").strip());
+        if (tasks != null && tasks < getInt(SLICES)) {
+            conflicts.put(MAX_TASKS, MAX_TASKS + " must be at least " + SLICES + ", which is " + getInt(SLICES));
+        }
+        if (all.getOrDefault(TOLERANCE, "").strip().equalsIgnoreCase("all")) {
+            conflicts.put(
+                    TOLERANCE,
+                    TOLERANCE + " must be none: with all, Connect leaves out the changes that it cannot send");
+        }
+        if (getBoolean(SNAPSHOT) && !getString(CURSOR).isEmpty()) {
+            conflicts.put(CURSOR, CURSOR + " needs " + SNAPSHOT + "=false");
+        }
+        return conflicts;
+    }
+
+    /** Connect does not validate again the settings that it has stored. */
+    void refuseConflicts() {
+        if (!conflicts().isEmpty()) {
+            throw new ConnectException(String.join("; ", conflicts().values()));
+        }
     }
 
     Feed feed() {

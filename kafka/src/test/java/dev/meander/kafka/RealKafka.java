@@ -38,6 +38,7 @@ final class RealKafka implements AutoCloseable {
                 controller.quorum.voters=1@%2$s
                 log.dirs=%3$s
                 num.partitions=3
+                auto.create.topics.enable=false
                 group.initial.rebalance.delay.ms=0
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1

@@ -63,6 +63,9 @@ class SourceConnectorTest {
 
                 cluster.kill();
                 cluster.start();
+                written.add("put 7 "
+                        + client.write(Write.put("bikes", "7", 1, 2, new byte[1 << 20]))
+                                .version());
                 written.add("delete 7 " + client.delete("bikes", "7").version());
                 awaitAll(consumer);
             }
@@ -115,13 +118,20 @@ class SourceConnectorTest {
     }
 
     private static boolean create(RealKafka kafka, LocalCluster cluster) throws InterruptedException {
-        Map<String, String> config = Map.of(
-                "connector.class", MeanderSourceConnector.class.getName(),
-                "meander.servers", String.join(",", cluster.addresses()),
-                "meander.layers", "bikes",
-                "meander.slices", "2",
-                "tasks.max", "2",
-                "topic", "bikes");
+        Map<String, String> config = Map.ofEntries(
+                Map.entry("connector.class", MeanderSourceConnector.class.getName()),
+                Map.entry("meander.servers", String.join(",", cluster.addresses())),
+                Map.entry("meander.layers", "bikes"),
+                Map.entry("meander.slices", "2"),
+                Map.entry("tasks.max", "2"),
+                Map.entry("transforms", "slim"),
+                Map.entry("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value"),
+                Map.entry("transforms.slim.exclude", "ttl_ms"),
+                Map.entry("producer.override.max.request.size", "2097152"),
+                Map.entry("topic.creation.default.max.message.bytes", "2097152"),
+                Map.entry("topic.creation.default.partitions", "-1"),
+                Map.entry("topic.creation.default.replication.factor", "-1"),
+                Map.entry("topic", "bikes"));
         HttpRequest request = HttpRequest.newBuilder(URI.create(kafka.worker + "/connectors/bikes/config"))
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(config)))

@@ -2,7 +2,10 @@ package dev.meander.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
 import java.nio.file.Path;
@@ -13,20 +16,23 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.apache.kafka.connect.storage.StringConverter;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A real server. The test stands in for a worker without transactions, which saves offsets some time after their records. */
 class SourceTaskTest {
@@ -34,6 +40,7 @@ class SourceTaskTest {
     private final Map<Map<String, ?>, Map<String, Object>> saved = new HashMap<>();
     private final Set<String> idsInTopic = new HashSet<>();
     private final List<SourceTask> tasks = new ArrayList<>();
+    private final Map<String, String> settings = new HashMap<>();
     private LocalCluster cluster;
     private MeanderClient client;
 
@@ -42,6 +49,8 @@ class SourceTaskTest {
         cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of("history.mb", "1"));
         cluster.start();
         client = cluster.connect();
+        settings.putAll(
+                Map.of(SourceConfig.SERVERS, String.join(",", cluster.addresses()), SourceConfig.TOPIC, "bikes"));
     }
 
     @AfterEach
@@ -51,11 +60,10 @@ class SourceTaskTest {
         client.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCrashBeforeTheFirstOffsetIsSavedLosesNoDelete(boolean snapshot) throws Exception {
+    @Test
+    void aCrashBeforeTheFirstOffsetIsSavedLosesNoDelete() throws Exception {
         put("old", 0);
-        SourceTask first = start(snapshot, 0, 1);
+        SourceTask first = start(0, 1);
         poll(first);
         put("new", 0);
         poll(first);
@@ -63,7 +71,7 @@ class SourceTaskTest {
         client.delete("bikes", "old");
         client.delete("bikes", "new");
 
-        SourceTask second = start(snapshot, 0, 1);
+        SourceTask second = start(0, 1);
         pollAndSave(second);
         put("last", 0);
         pollAndSave(second);
@@ -74,35 +82,159 @@ class SourceTaskTest {
 
     @Test
     void offsetsThatCannotBeFollowedFailEveryTask() throws Exception {
-        pollAndSave(start(false, 0, 1));
+        pollAndSave(start(0, 1));
 
-        assertThatThrownBy(() -> start(true, 0, 2)).hasMessageContaining("of 1 slices");
-        assertThatThrownBy(() -> start(true, 1, 2)).hasMessageContaining("of 1 slices");
+        assertThatThrownBy(() -> start(0, 2)).hasMessageContaining("of 1 slices");
+        assertThatThrownBy(() -> start(1, 2)).hasMessageContaining("of 1 slices");
         assertThatThrownBy(() -> {
                     for (int i = 0; i < 50; i++) {
                         put("large", 600_000);
-                        poll(start(false, 0, 1));
+                        poll(start(0, 1));
                     }
                 })
                 .isExactlyInstanceOf(ConnectException.class)
                 .hasMessageContaining("has expired");
     }
 
+    @Test
+    void withoutASnapshotEveryTaskBeginsAtOneCursorHoweverEarlyTheLastOneCrashed() throws Exception {
+        settings.put(SourceConfig.SNAPSHOT, "false");
+        Throwable refusal = catchThrowable(() -> poll(start(0, 1)));
+        assertThat(refusal).isExactlyInstanceOf(ConnectException.class).hasMessageContaining("set meander.cursor=");
+        settings.put("meander.cursor", String.valueOf(refusal.getMessage()).replaceAll(".*=", ""));
+
+        put("kept", 0);
+        put("deleted", 0);
+        poll(start(0, 1));
+        client.delete("bikes", "deleted");
+        put("meanwhile", 0);
+        poll(start(0, 1));
+
+        assertThat(idsInTopic).containsExactlyInAnyOrder("kept", "meanwhile");
+    }
+
+    /** Connect saves that of the last record that no transform has filtered out. */
+    @Test
+    void theOffsetOfAnyRecordLeadsToJustTheRecordsAfterIt() throws Exception {
+        IntStream.range(0, 4).forEach(id -> put("old" + id, 0));
+        SourceTask task = start(0, 1);
+        pollAndSave(task);
+        put("new", 0);
+        client.delete("bikes", "old0");
+        put("newer", 0);
+        List<SourceRecord> all = changes(task);
+        assertThat(all).hasSize(6);
+
+        for (int i = 0; i < all.size(); i++) {
+            saved.put(all.get(i).sourcePartition(), Map.copyOf(all.get(i).sourceOffset()));
+            assertThat(Lists.transform(changes(start(0, 1)), SourceRecord::key))
+                    .isEqualTo(Lists.transform(all.subList(i + 1, all.size()), SourceRecord::key));
+        }
+    }
+
+    @Test
+    void aDropInOneSliceUndoesNoLaterPutOfAnother() throws Exception {
+        List<SourceTask> slices = List.of(start(0, 2), start(1, 2));
+        IntStream.range(0, 40).forEach(id -> put("" + id, 0));
+        for (SourceTask slice : slices) {
+            pollAndSave(slice);
+            poll(slice);
+        }
+        client.dropLayer("bikes");
+        List<String> refill = IntStream.range(0, 20).mapToObj(id -> "" + id).toList();
+        refill.forEach(id -> put(id, 0));
+        for (SourceTask slice : slices) {
+            poll(slice);
+        }
+
+        assertThat(idsInTopic).hasSameElementsAs(refill);
+    }
+
+    @Test
+    void aHeartbeatHasTheFormOfAChangeAndMustNotBeDropped() throws Exception {
+        SourceTask task = start(0, 1);
+        SourceRecord heartbeat = task.poll().get(0);
+        ConnectSchema.validateValue(ChangeStructs.KEY, heartbeat.key());
+        ConnectSchema.validateValue(ChangeStructs.VALUE, heartbeat.value());
+
+        task.commitRecord(heartbeat, null);
+
+        assertThatThrownBy(task::poll).hasMessageContaining("spares the topic bikes.heartbeats");
+    }
+
+    @Test
+    void aValueSurvivesTheStringConverter() throws Exception {
+        put("one", 3);
+        SourceTask task = start(0, 1);
+        pollAndSave(task);
+        SourceRecord record = changes(task).get(0);
+        try (StringConverter converter = new StringConverter()) {
+            assertThat(converter.fromConnectData("bikes", record.valueSchema(), record.value()))
+                    .asString()
+                    .contains("value=AAAA,");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "meander.slices,2,tasks.max must be at least",
+        "errors.tolerance,all,must be none",
+        "meander.cursor,x,needs meander.snapshot=false"
+    })
+    void settingsThatWouldLeaveChangesOutAreRefused(String name, String value, String why) {
+        assertThat(refusals()).isEmpty();
+        settings.put(name, value);
+
+        assertThat(refusals()).singleElement().asString().contains(why);
+        assertThatThrownBy(() -> new MeanderSourceConnector().start(settings)).hasMessageContaining(why);
+    }
+
+    @Test
+    void addressesAtWhichNothingAnswersAreRefused() {
+        cluster.kill();
+        assertThat(refusals()).singleElement().asString().contains("cannot connect");
+    }
+
+    @Test
+    void aNewClusterAtTheSameAddressesFailsTheTask(@TempDir Path other) throws Exception {
+        SourceTask task = start(0, 1);
+        pollAndSave(task);
+        cluster.kill();
+        // A local cluster's first server listens two above its port.
+        int port = HostAndPort.fromString(cluster.addresses().get(0)).getPort() - 2;
+        cluster = LocalCluster.create(other.resolve("cluster"), 1, port, Map.of(), false);
+        cluster.start();
+
+        assertThatThrownBy(task::poll)
+                .isExactlyInstanceOf(ConnectException.class)
+                .hasMessageContaining("another cluster");
+    }
+
     private void put(String id, int bytes) {
         client.put("bikes", id, 1, 2, new byte[bytes]);
     }
 
-    private SourceTask start(boolean snapshot, int slice, int slices) {
+    private List<String> refusals() {
+        return new MeanderSourceConnector()
+                .validate(settings).configValues().stream()
+                        .flatMap(value -> value.errorMessages().stream())
+                        .toList();
+    }
+
+    private SourceTask start(int slice, int slices) {
         SourceTask task = new MeanderSourceTask();
         tasks.add(task);
         task.initialize(new Context());
-        task.start(Map.of(
-                SourceConfig.SERVERS, String.join(",", cluster.addresses()),
-                SourceConfig.TOPIC, "bikes",
-                SourceConfig.SNAPSHOT, "" + snapshot,
-                SourceConfig.SLICE, "" + slice,
-                SourceConfig.SLICES, "" + slices));
+        settings.putAll(
+                Map.of(SourceConfig.SLICE, "" + slice, SourceConfig.SLICES, "" + slices, "tasks.max", "" + slices));
+        task.start(Map.copyOf(settings));
         return task;
+    }
+
+    private static List<SourceRecord> changes(SourceTask task) throws InterruptedException {
+        return task.poll().stream()
+                .filter(record -> record.topic().equals("bikes"))
+                .toList();
     }
 
     private void pollAndSave(SourceTask task) throws InterruptedException {
@@ -116,7 +248,9 @@ class SourceTaskTest {
             if (record.value() instanceof Struct change) {
                 if (change.getString("op").equals("put")) {
                     idsInTopic.add(change.getString("id"));
-                } else {
+                } else if (change.getString("op").equals("drop")) {
+                    idsInTopic.clear();
+                } else if (record.topic().equals("bikes")) {
                     idsInTopic.remove(change.getString("id"));
                 }
             }

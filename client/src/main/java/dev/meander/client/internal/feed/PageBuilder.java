@@ -21,18 +21,24 @@ final class PageBuilder {
     /** With more layers being dropped at once, a drop may come again. That does no harm: its layer has no change in between. */
     private static final int REMEMBERED_DROPS = 16;
 
+    final boolean itemized;
+
     private final FeedSpec feed;
     private final FeedPosition.Builder position;
     private final int limit;
     private final long maxBytes;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
+    private final List<String> cursors = new ArrayList<>();
+    private FeedPosition marked;
     private long bytes;
 
-    PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, Scope scope) {
+    PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, boolean itemized, Scope scope) {
         this.feed = feed;
         this.position = position;
         this.limit = limit;
+        this.itemized = itemized;
+        this.marked = position.build();
         this.maxBytes = Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4);
         this.timeMillis = scope.cluster.peers::timeMillis;
     }
@@ -45,15 +51,30 @@ final class PageBuilder {
             if (record.time() == firstTime && record.hash() < position.getHash()) {
                 continue;
             }
-            if (isFull() && (last == null || HistoryRecord.ORDER.compare(last, record) != 0)) {
+            if (last == null || HistoryRecord.ORDER.compare(last, record) != 0) {
                 position.setTime(record.time() - 1).setHash(record.hash());
-                return false;
+                mark();
+                if (isFull()) {
+                    return false;
+                }
             }
             add(record);
             last = record;
         }
         position.setTime(through).setHash(0);
+        mark();
         return true;
+    }
+
+    /** The position is now just after the last change. No position lies between those that have come since the last mark. */
+    void mark() {
+        if (itemized) {
+            FeedPosition before = marked;
+            marked = position.build();
+            while (cursors.size() < changes.size()) {
+                cursors.add(FeedCursor.text(cursors.size() + 1 == changes.size() ? marked : before));
+            }
+        }
     }
 
     void addPut(ItemName name, byte[] row) {
@@ -88,13 +109,17 @@ final class PageBuilder {
         return Collections.unmodifiableList(changes);
     }
 
+    List<String> cursors() {
+        return Collections.unmodifiableList(cursors);
+    }
+
     private void add(HistoryRecord record) {
         switch (record.kind()) {
             case PUT -> addPut(record.name(), record.row());
-            case DELETE -> addRemoval(Op.DELETE, record);
+            case DELETE, ERASE -> addRemoval(Op.DELETE, record);
             case EXPIRE -> addRemoval(Op.EXPIRE, record);
             case DROP -> addDrop(record);
-            case DEPART, ERASE, BREAK -> {}
+            case DEPART, BREAK -> {}
         }
     }
 
@@ -109,7 +134,7 @@ final class PageBuilder {
     private void addDrop(HistoryRecord record) {
         long drop = new ItemName(LayerNames.prefix(record.layer())).hash() + record.version();
         List<Long> given = position.getDropsList();
-        if (!given.contains(drop)) {
+        if (!itemized && !given.contains(drop)) {
             int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
             List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
             position.clearDrops().addAllDrops(recent).addDrops(drop);

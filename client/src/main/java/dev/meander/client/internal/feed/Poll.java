@@ -43,24 +43,25 @@ public final class Poll {
             Scope scope,
             FeedSpec feed,
             FeedPosition.Builder position,
-            int limit,
+            PageBuilder page,
             Duration wait,
             Consumer<ChangePage> done) {
         this.scope = scope;
         this.feed = feed;
         this.done = done;
         this.position = position;
-        this.page = new PageBuilder(feed, position, limit, scope);
+        this.page = page;
         this.waitEndNanos = scope.cluster.loop.nanos() + wait.toNanos();
         renew();
     }
 
     /** Throws at once if the cursor is not one of this feed. Without a cursor, it starts now. */
     public static BiConsumer<Scope, Consumer<ChangePage>> of(
-            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
+            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait, boolean itemized) {
         FeedPosition.Builder position = cursor == null ? FeedCursor.of(feed) : FeedCursor.parse(cursor, feed);
         return (scope, done) -> {
-            Poll poll = new Poll(scope, feed, position, limit, wait, done);
+            PageBuilder page = new PageBuilder(feed, position, limit, itemized, scope);
+            Poll poll = new Poll(scope, feed, position, page, wait, done);
             new AwaitMap(scope, cursor == null ? () -> poll.open(snapshot) : poll::resume).resume();
         };
     }
@@ -119,7 +120,8 @@ public final class Poll {
     private void read(long atLeast) {
         long after = position.getTime();
         long until = position.getWindow() == 0 ? Long.MAX_VALUE : LongMath.saturatedAdd(after, position.getWindow());
-        round(feed.request(after).setAtLeast(atLeast).setUntil(until).setLimit(page.room()), result -> {
+        HistoryRequest.Builder request = feed.request(after).setDepartures(page.itemized);
+        round(request.setAtLeast(atLeast).setUntil(until).setLimit(page.room()), result -> {
             goal = goal == 0 ? Math.max(1, result.newest) : goal;
             boolean tookAll = page.addAll(result.records, result.through);
             if (!tookAll || result.full) {
@@ -191,6 +193,6 @@ public final class Poll {
     }
 
     private void finish(boolean more) {
-        done.accept(new ChangePage(page.changes(), FeedCursor.text(position.build()), more));
+        done.accept(new ChangePage(page.changes(), FeedCursor.text(position.build()), more, page.cursors()));
     }
 }

@@ -6,6 +6,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.GroundWalk;
 import dev.meander.client.internal.read.HomeTour;
+import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.HistoryRecord;
@@ -122,12 +123,10 @@ final class Snapshot {
             }
         });
         Runnable give = () -> {
-            rows.forEach((version, row) -> page.addPut(version.name, row));
-            position.getSnapshotBuilder()
-                    .setNext(reply.getNext())
-                    .setAfter(reply.getAfter())
-                    .setRange(reply.getRange())
-                    .setIndex(reply.getIndex());
+            FeedPosition.Snapshot.Builder at =
+                    position.getSnapshotBuilder().setRange(reply.getRange()).setIndex(reply.getIndex());
+            rows.forEach((version, row) -> give(version.name, row));
+            at.setNext(reply.getNext()).setAfter(reply.getAfter());
             then.run();
         };
         if (reply.getHistoryTime() <= position.getTime()) {
@@ -139,6 +138,16 @@ final class Snapshot {
                     position.getTime(),
                     reply.getHistoryTime(),
                     sound -> (sound ? give : then).run());
+        }
+    }
+
+    private void give(ItemName name, byte[] row) {
+        page.addPut(name, row);
+        if (page.itemized) {
+            position.getSnapshotBuilder()
+                    .setNext(Wire.of(name.groundKey(Geo.cell(Rows.lat(row, 0), Rows.lon(row, 0)))))
+                    .setAfter(name.toWire());
+            page.mark();
         }
     }
 
