@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -9,8 +10,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +189,7 @@ public final class GroundIndex {
 
     /**
      * The {@code parts - 1} rising keys that cut the items into about equal parts, none empty; fewer if there are too
-     * few items.
+     * few items. Each is the roundest key between two items.
      */
     public List<Key> quantiles(int parts) {
         long step = Math.max(1, count / ((long) Math.max(parts, 8) * SAMPLES_PER_PART));
@@ -196,14 +202,31 @@ public final class GroundIndex {
             rank -= layer.root.count();
         }
         sample.sort(Comparator.naturalOrder());
-        List<Key> cuts = new ArrayList<>();
+        NavigableSet<Key> distinct = new TreeSet<>(sample);
+        Set<Key> cuts = new LinkedHashSet<>();
         for (int part = 1; part < parts && !sample.isEmpty(); part++) {
             Key key = sample.get((int) ((long) sample.size() * part / parts));
-            if ((cuts.isEmpty() ? sample.getFirst() : cuts.getLast()).isBefore(key)) {
-                cuts.add(key);
+            Key before = distinct.lower(key);
+            if (before != null) {
+                cuts.add(Cells.coarseBetween(before, key));
             }
         }
-        return cuts;
+        return List.copyOf(cuts);
+    }
+
+    /** The least span with all rows that these layers have within the given one. */
+    public Optional<Span> extent(Collection<String> names, Span within) {
+        Key start = Key.END;
+        Key end = Key.FIRST;
+        for (Layer layer : layers(names)) {
+            long first = layer.root.rowsBefore(within.start());
+            long past = layer.root.rowsBefore(within.end());
+            if (first < past) {
+                start = Key.min(start, layer.root.keyOfRow(first));
+                end = Key.max(end, layer.root.keyOfRow(past - 1).next());
+            }
+        }
+        return start.isBefore(end) ? Optional.of(new Span(start, end)) : Optional.empty();
     }
 
     /** The layers with these distinct names, or all if there are none. */

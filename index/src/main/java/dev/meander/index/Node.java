@@ -84,6 +84,19 @@ abstract sealed class Node permits Columns, Branch {
         return rank(key) == size && (!(this instanceof Branch branch) || branch.children[size - 1].endsBefore(key));
     }
 
+    /** How many rows in and under this node are before the key. */
+    final long rowsBefore(Key key) {
+        int entries = rank(key);
+        if (entries == 0 || !(this instanceof Branch branch)) {
+            return entries;
+        }
+        long rows = branch.children[entries - 1].rowsBefore(key);
+        for (int slot = 0; slot < entries - 1; slot++) {
+            rows += branch.children[slot].count();
+        }
+        return rows;
+    }
+
     /** How many entries are before the key. */
     final int rank(Key key) {
         // The ends of spans and pages fall outside most nodes, and two reads side by side can tell.

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -64,6 +65,9 @@ final class Relay {
             String reason = address == null ? "no address is known" : "too much is being passed on";
             reply.accept(Wire.failed(Failure.Code.NOT_SENT, reason));
             return;
+        }
+        if (body.hasQuery() && reply.isGrant() && services.version().current() >= Protocol.SINCE_0_6) {
+            body.getQueryBuilder().setForGrant(true);
         }
         int size = CALL_BYTES + request.getSerializedSize();
         if (size > Link.MAX_MESSAGE_BYTES) {

@@ -44,19 +44,21 @@ final class LeasedGround implements Ground {
 
     private boolean metFurtherRange;
     private final List<String> layers;
+    private final @Nullable ShownBounds shown;
     private @Nullable Predicate<Span> storedLayers;
     private int pieces;
     private boolean metGap;
     private @Nullable Stop stop;
     private @Nullable Replica unleased;
 
-    LeasedGround(Replicas replicas, QueryRequest request, Area area, HeldRanges ranges) {
+    LeasedGround(Replicas replicas, QueryRequest request, Area area, boolean forGrant, HeldRanges ranges) {
         this.passed = area instanceof Vicinity near && !request.getAfter().isEmpty()
                 ? near.circle().withRadius(Bookmark.of(request.getAfter()).distanceMeters(near.circle()))
                 : null;
         this.replicas = replicas;
         this.ranges = ranges;
         this.layers = request.getLayersList();
+        this.shown = forGrant ? new ShownBounds(replicas, layers) : null;
         this.anywhere = request.getSpansCount() == 0;
         if (anywhere) {
             asked = EVERYWHERE;
@@ -163,7 +165,11 @@ final class LeasedGround implements Ground {
                     if (state != null) {
                         pieces += state.resident() ? 0 : 1;
                         Part part = state.partAt(Key.max(from, replica.span().start()));
-                        return new Part(part.span().intersect(span), part.index());
+                        Part given = new Part(part.span().intersect(span), part.index());
+                        if (shown != null) {
+                            shown.add(given, replica.span().intersect(span));
+                        }
+                        return given;
                     }
                 } else if (unleased == null) {
                     unleased = replica;
@@ -172,6 +178,13 @@ final class LeasedGround implements Ground {
             }
         }
         return null;
+    }
+
+    /** See {@link ShownBounds}. */
+    void hidePages(QueryReply.Builder reply, Area searched) {
+        if (shown != null) {
+            shown.trim(reply, searched);
+        }
     }
 
     /** Says who might hold the ground that was wanted and not answered. */

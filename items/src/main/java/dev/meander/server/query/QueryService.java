@@ -160,10 +160,11 @@ public final class QueryService {
     }
 
     private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
+        boolean forGrant = request.getForGrant() || reply.isGrant();
         Read read = new Holding(
                 reply.arrivedNanos(),
                 newLease,
-                (ranges, now, waited, mayWait) -> search(request, area, ranges, now, waited, mayWait));
+                (ranges, now, waited, mayWait) -> search(request, area, forGrant, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
         } else {
@@ -238,10 +239,19 @@ public final class QueryService {
     }
 
     private Message.@Nullable Builder search(
-            QueryRequest request, Area area, HeldRanges ranges, long nowNanos, long waitedNanos, boolean mayWait) {
-        LeasedGround ground = new LeasedGround(replicas, request, area, ranges);
+            QueryRequest request,
+            Area area,
+            boolean forGrant,
+            HeldRanges ranges,
+            long nowNanos,
+            long waitedNanos,
+            boolean mayWait) {
+        LeasedGround ground = new LeasedGround(replicas, request, area, forGrant, ranges);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
+        Area searched =
+                area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
+        ground.hidePages(reply, searched);
         long endNanos = services.loop().nanos();
         boolean oneInstant = ranges.isOneInstant(endNanos);
         if ((ranges.metOldLease() || !oneInstant) && mayWait) {
@@ -275,8 +285,6 @@ public final class QueryService {
                 && !queue.hasRoomForLargeAnswer(nowNanos)) {
             return queue.refusal("no large answer is begun while others are behind");
         }
-        Area searched =
-                area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         // No note leads out of a whole answer, and looking for one costs more the longer the query has waited.
         boolean whole = request.getWindowMicros() == SOLE_WINDOW && !ground.metGap() && !reply.getPageFull();
         reply.setWhole(whole && request.getSpansCount() == 0 && !reply.hasGaveUpAtM());

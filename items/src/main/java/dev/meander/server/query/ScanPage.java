@@ -1,6 +1,7 @@
 package dev.meander.server.query;
 
 import com.google.protobuf.ByteString;
+import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Filter;
@@ -14,8 +15,12 @@ import dev.meander.wire.ScanReply;
 import dev.meander.wire.ScanRequest;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
-/** Turns stored rows into the reply to a scan, on a thread of the disk. */
+/**
+ * Turns stored rows into the reply to a scan, on a thread of the disk. The caller may have no right to other layers than those
+ * that it names. So a page ends at a row of its own, or at the roundest key among megabytes of the others'.
+ */
 final class ScanPage implements Disk.RowReader {
     private static final int MAX_BYTES = 4 << 20;
 
@@ -30,11 +35,20 @@ final class ScanPage implements Disk.RowReader {
     private final RowPage page;
     private long unreadBytes;
     private long rowsLeft;
+
+    /** Of other layers' rows. It varies, or a caller could find one by moving the start until the page ends elsewhere. */
+    private final long mostOtherBytes;
+
+    private long otherBytes;
+
+    /** The last key in the first half of those. */
+    private Key halfway;
+
     private Key lastKey;
     private byte[] lastName;
 
     /** The span starts where the request's does. */
-    ScanPage(ScanRequest request, Span span) {
+    ScanPage(ScanRequest request, Span span, RandomGenerator random) {
         int bytes = Math.clamp(Integer.toUnsignedLong(request.getPageBytes()), 1, MAX_BYTES);
         this.span = span;
         this.after = request.getAfter().toByteArray();
@@ -44,6 +58,9 @@ final class ScanPage implements Disk.RowReader {
         this.page = new RowPage(bytes);
         this.unreadBytes = (long) MAX_READ_PAGES * bytes;
         this.rowsLeft = request.getLimit() == 0 ? Long.MAX_VALUE : Integer.toUnsignedLong(request.getLimit());
+        long least = Math.max(unreadBytes, 2L * ShownBounds.CROWD_BYTES);
+        this.mostOtherBytes = layers.isEmpty() ? least : least + random.nextInt(ShownBounds.CROWD_BYTES);
+        this.halfway = span.start();
         this.lastKey = span.start();
         this.lastName = after;
     }
@@ -53,14 +70,29 @@ final class ScanPage implements Disk.RowReader {
         if (!GroundRows.isItem(name) || (key.equals(span.start()) && Arrays.compareUnsigned(name, after) <= 0)) {
             return;
         }
+        if (!layers.isEmpty() && !layers.contains(new ItemName(name).layer())) {
+            pass(key, name.length + value.length);
+            return;
+        }
         lastKey = key;
         lastName = name;
         unreadBytes -= name.length + value.length;
-        if (homes.contains(Key.home(key.hash()))
-                && (layers.isEmpty() || layers.contains(new ItemName(name).layer()))
-                && where.matches(value, Rows.attributesAt(value), value.length)) {
+        if (homes.contains(Key.home(key.hash())) && where.matches(value, Rows.attributesAt(value), value.length)) {
             page.add(name, value);
             rowsLeft--;
+        }
+    }
+
+    private void pass(Key key, int bytes) {
+        otherBytes += bytes;
+        if (otherBytes <= mostOtherBytes / 2) {
+            halfway = key;
+        } else if (otherBytes >= mostOtherBytes && halfway.isBefore(key)) {
+            unreadBytes = 0;
+            if (!halfway.isBefore(lastKey)) {
+                lastKey = Cells.coarseBetween(halfway, key);
+                lastName = new byte[0];
+            }
         }
     }
 

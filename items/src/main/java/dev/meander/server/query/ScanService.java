@@ -108,7 +108,7 @@ public final class ScanService {
                         replica,
                         index,
                         span,
-                        new ScanPage(request, span),
+                        new ScanPage(request, span, services.loop().random()),
                         page -> {
                             services.counters().count(SCANS);
                             reply.accept(services.clusterTime()

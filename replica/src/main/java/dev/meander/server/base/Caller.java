@@ -33,6 +33,11 @@ public record Caller(
         return call == otherCall && link == otherLink;
     }
 
+    /** Whether it has rights on some layers only. */
+    public boolean isGrant() {
+        return link.access() == Link.Access.GRANT;
+    }
+
     /** Sends a message ahead of the reply. */
     public void sendEarly(Message.Builder news) {
         link.send(news.setCluster(cluster).build());

@@ -3,6 +3,8 @@ package dev.meander.sim.world;
 import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.SECONDS;
 
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Principal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +22,9 @@ public final class Computer {
 
     /** It says that it has two cores, and its meter shows some of the other work on them. */
     public boolean small;
+
+    /** Whom the servers take it for. */
+    public Principal principal = Principal.of(Link.Access.PEER);
 
     final World world;
     private final String name;

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Principal;
 import dev.meander.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -88,7 +89,12 @@ final class SimLink implements Link {
 
     @Override
     public Access access() {
-        return Access.PEER;
+        return principal().access();
+    }
+
+    @Override
+    public Principal principal() {
+        return remote.principal;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.meander.server.home.state;
 
+import dev.meander.geo.Cells;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Disk;
@@ -32,7 +33,8 @@ final class RowSearch implements Disk.RowReader {
     @Override
     public void row(Key key, byte[] name, byte[] value) {
         if ((found.size() >= most || ++read > MAX_READ) && key.cell() != lastCell) {
-            next = key;
+            // A listing shows this, and the row may be of any layer.
+            next = Cells.coarseBetween(new Key(lastCell, 0), key);
             return;
         }
         lastCell = key.cell();

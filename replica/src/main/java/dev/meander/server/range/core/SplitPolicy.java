@@ -2,6 +2,7 @@ package dev.meander.server.range.core;
 
 import static dev.meander.server.base.Counters.Event.SPLITS_BY_LOAD;
 import static dev.meander.server.base.Counters.Event.SPLITS_BY_SIZE;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.meander.geo.Cells;
 import dev.meander.geo.Circle;
@@ -16,7 +17,9 @@ import dev.meander.wire.RangeLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +34,7 @@ public final class SplitPolicy {
     private static final int MAX_WAYS = 8;
     private static final int MAX_HOT_WAYS = 16;
     private static final int MIN_ITEMS_PER_HOT_PART = 64;
+    private static final int ITEMS_PER_MARK = 32;
     private static final long HOT_FOR_NANOS = 400_000_000L;
     /** Load that has risen everywhere leaves pieces nowhere to go, and is often a burst that is over by then. */
     private static final long LASTING_NANOS = 5_000_000_000L;
@@ -211,7 +215,7 @@ public final class SplitPolicy {
                 keys);
         keys.sort(null);
         // With no sample to go by, as when other replicas get all the searches, load is taken to follow the items.
-        List<Key> cuts = searchCount == 0 && readHeat > writeHeat ? cutItems(ways) : cuts(keys, ways);
+        List<Key> cuts = searchCount == 0 && readHeat > writeHeat ? cutItems(ways) : cuts(keys, ways, marks());
         if (cuts.stream().anyMatch(span.start()::isBefore)) {
             services.counters().count(SPLITS_BY_LOAD);
         }
@@ -231,19 +235,38 @@ public final class SplitPolicy {
     }
 
     private List<Key> cutItems(int ways) {
-        return kind == RangeKind.GROUND
-                ? cuts(range.state().quantiles(ways * STEPS_PER_PART), ways)
-                : range.state().quantiles(ways);
+        if (kind != RangeKind.GROUND) {
+            return range.state().quantiles(ways);
+        }
+        List<Key> steps = range.state().quantiles(ways * STEPS_PER_PART);
+        return cuts(steps, ways, new TreeSet<>(steps));
     }
 
-    private static List<Key> cuts(List<Key> sorted, int ways) {
+    private NavigableSet<Key> marks() {
+        RangeState state = range.state();
+        return new TreeSet<>(
+                state.quantiles((int) Math.min(state.items() / ITEMS_PER_MARK, MAX_HOT_WAYS * STEPS_PER_PART)));
+    }
+
+    /**
+     * Every caller sees the bounds of ranges, so none may tell where an item is, however busy. Each is the roundest key of a
+     * stretch from one mark to another.
+     *
+     * @param marks quantiles of the items
+     */
+    private static List<Key> cuts(List<Key> sorted, int ways, NavigableSet<Key> marks) {
+        if (marks.size() < 2) {
+            return List.copyOf(marks);
+        }
         List<Key> cuts = new ArrayList<>();
         int slack = Math.max(1, sorted.size() / (ways * STEPS_PER_PART));
         for (int i = 1; i < ways && !sorted.isEmpty(); i++) {
             int at = i * sorted.size() / ways;
             Key low = sorted.get(Math.max(0, at - slack));
             Key high = sorted.get(Math.min(sorted.size() - 1, at + slack));
-            cuts.add(low.isBefore(high) ? Cells.coarseBetween(low, high) : high);
+            Key from = requireNonNullElse(marks.headSet(marks.last(), false).floor(low), marks.first());
+            Key to = requireNonNullElse(marks.tailSet(from, false).ceiling(high), marks.last());
+            cuts.add(Cells.coarseBetween(from, to));
         }
         return cuts;
     }
