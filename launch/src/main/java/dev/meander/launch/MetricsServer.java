@@ -29,6 +29,9 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -47,14 +50,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves one server's {@code /metrics}, {@code /healthz} and {@code /readyz}, off its loop. It takes no token, so nothing
+ * Serves one server's {@code /metrics}, {@code /healthz} and {@code /readyz}, off its loop. It needs no token, so nothing
  * that a caller does may keep a probe out: each connection has one request, and all that wait share one reading.
+ * Only a caller that may read all layers gets the series that name them.
  */
 final class MetricsServer implements AutoCloseable {
     record Reading(Optional<String> whyNotReady) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(MetricsServer.class);
     private static final String TEXT = "text/plain; charset=utf-8";
+    private static final String BEARER = "Bearer ";
     private static final String STUCK = "the event loop does not answer";
     private static final int MAX_CONNECTIONS = 128;
     private static final long CONNECTION_SECONDS = 20;
@@ -72,7 +77,11 @@ final class MetricsServer implements AutoCloseable {
         }
     }
 
-    private record Asked(String path, boolean head) {}
+    private record Page(String path, boolean withLayers) {}
+
+    private record Asked(Page page, boolean head) {}
+
+    private final Security security;
 
     private final Supplier<Optional<Reading>> read;
     private final Function<Boolean, MetricSnapshots> scrape;
@@ -85,7 +94,9 @@ final class MetricsServer implements AutoCloseable {
 
     private boolean reading;
 
-    private MetricsServer(Supplier<Optional<Reading>> read, Function<Boolean, MetricSnapshots> scrape) {
+    private MetricsServer(
+            Security security, Supplier<Optional<Reading>> read, Function<Boolean, MetricSnapshots> scrape) {
+        this.security = security;
         this.read = read;
         this.scrape = scrape;
     }
@@ -95,9 +106,12 @@ final class MetricsServer implements AutoCloseable {
      * @param scrape is told whether the server is ready
      */
     static MetricsServer start(
-            InetSocketAddress address, Supplier<Optional<Reading>> read, Function<Boolean, MetricSnapshots> scrape)
+            InetSocketAddress address,
+            Security security,
+            Supplier<Optional<Reading>> read,
+            Function<Boolean, MetricSnapshots> scrape)
             throws IOException {
-        MetricsServer server = new MetricsServer(read, scrape);
+        MetricsServer server = new MetricsServer(security, read, scrape);
         ChannelFuture bound = server.runtime
                 .serverBootstrap()
                 .childHandler(new ChannelInitializer<>() {
@@ -131,7 +145,18 @@ final class MetricsServer implements AutoCloseable {
             timer.cancel(false);
             waiting.remove(channel);
         });
+        SslContext tls = security.serverTls();
+        if (tls != null) {
+            channel.pipeline().addLast(new OptionalSslHandler(tls));
+        }
         channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), new FirstRequest());
+    }
+
+    private boolean mayReadAll(Channel channel, HttpRequest request) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        boolean hasToken = channel.pipeline().get(SslHandler.class) != null
+                && header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+        return security.access(hasToken ? header.substring(BEARER.length()).strip() : null) != null;
     }
 
     private final class FirstRequest extends SimpleChannelInboundHandler<HttpObject> {
@@ -142,9 +167,8 @@ final class MetricsServer implements AutoCloseable {
             if (!taken && part instanceof HttpRequest request) {
                 taken = true;
                 String path = URI.create(request.uri()).getPath();
-                waiting.put(
-                        context.channel(),
-                        new Asked(String.valueOf(path), request.method().equals(HttpMethod.HEAD)));
+                Page page = new Page(String.valueOf(path), mayReadAll(context.channel(), request));
+                waiting.put(context.channel(), new Asked(page, request.method().equals(HttpMethod.HEAD)));
                 readForTheWaiting();
             }
         }
@@ -169,19 +193,19 @@ final class MetricsServer implements AutoCloseable {
         reading = true;
         Map<Channel, Asked> served = Map.copyOf(waiting);
         waiting.clear();
-        Set<String> paths = served.values().stream().map(Asked::path).collect(toSet());
-        runtime.compute(() -> replies(paths), replies -> {
+        Set<Page> pages = served.values().stream().map(Asked::page).collect(toSet());
+        runtime.compute(() -> replies(pages), replies -> {
             reading = false;
-            served.forEach((channel, asked) -> send(channel, asked, requireNonNull(replies.get(asked.path))));
+            served.forEach((channel, asked) -> send(channel, asked, requireNonNull(replies.get(asked.page))));
             readForTheWaiting();
         });
     }
 
-    private Map<String, Reply> replies(Set<String> paths) {
+    private Map<Page, Reply> replies(Set<Page> pages) {
         Supplier<Optional<Reading>> once = Suppliers.memoize(read::get);
-        return Maps.toMap(paths, path -> {
+        return Maps.toMap(pages, page -> {
             try {
-                return reply(path, once.get());
+                return reply(page, once.get());
             } catch (IOException | RuntimeException e) {
                 LOG.error("Cannot answer a request for metrics", e);
                 return Reply.text(HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the server's log");
@@ -189,21 +213,26 @@ final class MetricsServer implements AutoCloseable {
         });
     }
 
-    private Reply reply(String path, Optional<Reading> reading) throws IOException {
+    private Reply reply(Page page, Optional<Reading> reading) throws IOException {
         Optional<String> whyNotReady = reading.map(Reading::whyNotReady).orElse(Optional.of(STUCK));
-        return switch (path) {
+        return switch (page.path) {
             case "/healthz" -> Reply.verdict(reading.isPresent() ? Optional.empty() : whyNotReady);
             case "/readyz" -> Reply.verdict(whyNotReady);
             case "/metrics" ->
                 new Reply(
                         HttpResponseStatus.OK,
                         PrometheusTextFormatWriter.CONTENT_TYPE,
-                        text(scrape.apply(whyNotReady.isEmpty())));
+                        text(scrape.apply(whyNotReady.isEmpty()), page.withLayers));
             default -> Reply.text(HttpResponseStatus.NOT_FOUND, "try /metrics, /healthz or /readyz");
         };
     }
 
-    private static byte[] text(MetricSnapshots metrics) throws IOException {
+    private static byte[] text(MetricSnapshots all, boolean withLayers) throws IOException {
+        MetricSnapshots metrics = new MetricSnapshots(all.stream()
+                .filter(metric -> withLayers
+                        || metric.getDataPoints().stream()
+                                .noneMatch(point -> point.getLabels().contains("layer")))
+                .toList());
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, metrics);
         return text.toByteArray();

@@ -104,7 +104,7 @@ public final class ServerProcess extends Daemon {
         ServerMetrics figures = new ServerMetrics(dir, newSlowCallLog());
         if (metrics != null) {
             MetricsServer.start(
-                    security.listenAddress(metrics), this::read, ready -> figures.scrape(ready, counters()));
+                    security.listenAddress(metrics), security, this::read, ready -> figures.scrape(ready, counters()));
         }
         int rebuilds = 0;
         for (boolean first = true; ; first = false) {

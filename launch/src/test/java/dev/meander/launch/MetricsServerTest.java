@@ -3,13 +3,21 @@ package dev.meander.launch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.gateway.common.UsageMetrics;
 import dev.meander.launch.MetricsServer.Reading;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import dev.meander.net.Credentials;
+import dev.meander.net.Security;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class MetricsServerTest {
@@ -24,12 +33,22 @@ class MetricsServerTest {
     private InetSocketAddress address;
     private volatile Optional<Reading> reading = Optional.of(new Reading(Optional.of("starting")));
 
+    @TempDir
+    Path dir;
+
     @BeforeEach
     void start() throws IOException {
+        start(Security.none());
+    }
+
+    private void start(Security security) throws IOException {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        new UsageMetrics("meander_server_", registry).record("strategy", List.of("takeovers"), 1);
+        Counter.builder().name("others").register(registry);
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             address = (InetSocketAddress) free.getLocalSocketAddress();
         }
-        open.add(MetricsServer.start(address, () -> reading, _ -> new MetricSnapshots()));
+        open.add(MetricsServer.start(address, security, () -> reading, _ -> registry.scrape()));
     }
 
     @AfterEach
@@ -56,6 +75,28 @@ class MetricsServerTest {
         assertThat(ask("GET /")).startsWith("HTTP/1.1 404");
         reading = Optional.empty();
         assertThat(ask("GET /healthz")).startsWith("HTTP/1.1 503").endsWith("does not answer\n");
+    }
+
+    @Test
+    void withCredentialsOnlyATokenForAllLayersGetsTheirNames() throws IOException {
+        assertThat(ask("GET /metrics")).contains("takeovers", "strategy");
+        Credentials.create(dir.resolve("keys"), List.of());
+        start(Security.load(dir.resolve("keys/node")));
+        assertThat(List.of(ask("GET /metrics"), scrapeOverTls("grant_1")))
+                .allSatisfy(reply -> assertThat(reply).contains("others").doesNotContain("takeovers", "strategy"));
+        assertThat(scrapeOverTls(
+                        Files.readString(dir.resolve("keys/read/token")).strip()))
+                .contains("others", "takeovers", "strategy");
+    }
+
+    private String scrapeOverTls(String token) throws IOException {
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .trustManager(dir.resolve("keys/read/ca.pem").toFile())
+                .build();
+        Socket socket = tls.context().getSocketFactory().createSocket(connect(), "localhost", address.getPort(), true);
+        socket.getOutputStream()
+                .write(("GET /metrics HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n").getBytes(UTF_8));
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
 
     private Socket connect() throws IOException {
