@@ -127,7 +127,8 @@ class FieldsOverHttpTest {
         String path = Http.item("owned", "i9007199254740993");
         http.send("DELETE", path + "?where=user=9007199254740992", "").isError(409, "conflict", "condition");
         http.send("PATCH", path, "{'fields':{'user':18446744073709551615}}").isInvalid("exactly");
-        http.get(search + "user=18446744073709551615").isInvalid("exactly");
+        assertThat(http.get(search + "user=18446744073709551615").ids()).isEmpty();
+        http.get(search + "user%3E18446744073709551615").isInvalid("exactly");
         assertThat(http.send(
                                 "POST",
                                 "/v1/batch",

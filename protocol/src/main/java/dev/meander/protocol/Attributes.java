@@ -248,7 +248,7 @@ public final class Attributes {
         return true;
     }
 
-    /** The sign of the first value less the second: texts go by their bytes, and false is before true. NaN if their types differ. */
+    /** The sign of a field's value less a condition's: texts go by their bytes, and false is before true. NaN if their types differ. */
     static double compareValues(byte[] one, int at, byte[] other, int otherAt) {
         if (isNumber(one, at) || isNumber(other, otherAt)) {
             return isNumber(one, at) && isNumber(other, otherAt) ? compareNumbers(one, at, other, otherAt) : Double.NaN;
@@ -262,17 +262,18 @@ public final class Attributes {
                 one, valueAt(one, at), next(one, at), other, valueAt(other, otherAt), next(other, otherAt));
     }
 
-    private static double compareNumbers(byte[] one, int at, byte[] other, int otherAt) {
-        double number = number(one, at);
+    /**
+     * A field that holds a double is compared as one. Release 0.4.0 rounded large whole numbers to doubles, so such a field
+     * stands for every number that rounds to it.
+     */
+    private static double compareNumbers(byte[] field, int at, byte[] other, int otherAt) {
+        double number = number(field, at);
         double difference = number - number(other, otherAt);
-        if (difference != 0 || !(isLong(one, at) || isLong(other, otherAt))) {
+        if (difference != 0 || !isLong(field, at)) {
             return difference;
         }
         // They round to the same whole number, and a double is that number. Only 2^63 is beyond all longs.
-        if (number == 0x1p63 && isLong(one, at) != isLong(other, otherAt)) {
-            return isLong(one, at) ? -1 : 1;
-        }
-        return Long.compare(whole(one, at), whole(other, otherAt));
+        return number == 0x1p63 && !isLong(other, otherAt) ? -1 : Long.compare(whole(field, at), whole(other, otherAt));
     }
 
     private static boolean isLong(byte[] bytes, int at) {

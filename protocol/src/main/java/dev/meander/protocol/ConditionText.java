@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /**
  * A condition as people write it, such as {@code battery>30}.
  *
- * @param readings the right side as each type that it can be read as. The last is {@link FieldValues#guess}'s, unless it is quoted.
+ * @param readings the right side as each type that it can be read as
  */
 record ConditionText(String field, Operator operator, List<Object> readings) {
     private static final Pattern PARTS = Pattern.compile("([^=!<>]*)(<=|>=|!=|=|<|>)(.*)", Pattern.DOTALL);
@@ -26,10 +26,11 @@ record ConditionText(String field, Operator operator, List<Object> readings) {
             throw new IllegalArgumentException(
                     "a condition is a field, one of = != < <= > >=, and a value, as in battery>30");
         }
-        return new ConditionText(parts.group(1), Operator.of(parts.group(2)), readings(parts.group(3)));
+        Operator operator = Operator.of(parts.group(2));
+        return new ConditionText(parts.group(1), operator, readings(operator, parts.group(3)));
     }
 
-    private static List<Object> readings(String side) {
+    private static List<Object> readings(Operator operator, String side) {
         String quoted = FieldValues.unquoted(side);
         if (quoted != null) {
             if (JOINS_AFTER_QUOTE.matcher(quoted).find()) {
@@ -38,15 +39,20 @@ record ConditionText(String field, Operator operator, List<Object> readings) {
             return List.of(quoted);
         }
         checkUnquoted(side);
-        Object other;
-        if (FieldValues.isNumber(side)) {
-            other = FieldValues.number(side);
-        } else if (side.equalsIgnoreCase("true") || side.equalsIgnoreCase("false")) {
-            other = Boolean.valueOf(side);
-        } else {
+        boolean orders = operator != Operator.EQUAL && operator != Operator.NOT_EQUAL;
+        Object guess = orders ? FieldValues.guess(side) : side;
+        if (!(guess instanceof String)) {
+            // As a text, 30 would come before "4" and "unknown".
+            return List.of(guess);
+        }
+        if (side.equalsIgnoreCase("true") || side.equalsIgnoreCase("false")) {
+            return List.of(side, Boolean.valueOf(side));
+        }
+        try {
+            return FieldValues.isNumber(side) ? List.of(side, FieldValues.number(side)) : List.of(side);
+        } catch (IllegalArgumentException noFieldHoldsIt) {
             return List.of(side);
         }
-        return FieldValues.guess(side) instanceof String ? List.of(other, side) : List.of(side, other);
     }
 
     private static void checkUnquoted(String side) {

@@ -2,6 +2,7 @@ package dev.meander.protocol;
 
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class FieldValues {
     private static final long FIRST_LONG = 1L << 53;
 
-    /** Every double has a spelling of at most so many significant digits. */
-    private static final int DOUBLE_DIGITS = 17;
-
     /** More than any double takes when it is written out in full. */
     private static final int MAX_NUMBER_CHARS = 1100;
 
     private static final BigDecimal LEAST_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal GREATEST_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
     private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][-+]?[0-9]++)?");
-    private static final Pattern DIGITS = Pattern.compile("[-+]?[0-9]++");
+    private static final Pattern DIGITS = Pattern.compile("[-+]?[0-9]++(\\.0*+)?");
     private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0[0-9]");
 
     private FieldValues() {}
@@ -52,9 +50,9 @@ public final class FieldValues {
 
     /**
      * Reads a decimal number. A whole number of 64 bits is exact, however it is written. Any other becomes the nearest
-     * double, if that is what the text stands for: it has at most 17 digits, or the double agrees with all of them.
+     * double, unless that would change an id, or turn the number into 0.
      *
-     * @throws IllegalArgumentException if it is no number, or would lose digits
+     * @throws IllegalArgumentException if it is no number, or is refused for that
      */
     public static Number number(String text) {
         if (text.length() > MAX_NUMBER_CHARS || !isNumber(text)) {
@@ -65,19 +63,20 @@ public final class FieldValues {
             throw inexact(text);
         }
         BigDecimal given = decimal(text);
-        boolean whole = given.scale() <= 0;
-        if (whole && given.compareTo(LEAST_LONG) >= 0 && given.compareTo(GREATEST_LONG) <= 0) {
+        if (given.scale() <= 0 && given.compareTo(LEAST_LONG) >= 0 && given.compareTo(GREATEST_LONG) <= 0) {
             return of(given.longValueExact());
         }
-        // Plain digits are an id or a count, and a fraction must not turn into a whole number.
-        if (DIGITS.matcher(text).matches() || isLong(nearest) || (!whole && nearest == Math.rint(nearest))) {
+        boolean mayBeId = DIGITS.matcher(text).matches() || isLong(nearest);
+        if (nearest == 0 || (mayBeId && !isSpellingOf(nearest, given))) {
             throw inexact(text);
         }
-        if (given.precision() > DOUBLE_DIGITS
-                && given.subtract(new BigDecimal(nearest)).abs().compareTo(given.ulp()) >= 0) {
-            throw inexact(text);
-        }
-        return nearest;
+        return of(nearest);
+    }
+
+    /** Whether programs print the double so: rounded to at most 17 digits. */
+    private static boolean isSpellingOf(double number, BigDecimal given) {
+        return given.precision() <= 17
+                && new BigDecimal(number, new MathContext(given.precision())).compareTo(given) == 0;
     }
 
     /** The one form of any kind of number. Throws as {@link #number} does, but lets NaN and infinity pass. */
@@ -108,7 +107,7 @@ public final class FieldValues {
 
     private static IllegalArgumentException inexact(String text) {
         return new IllegalArgumentException("the number " + shortened(text)
-                + " cannot be held exactly: a field holds whole numbers of 64 bits, and others of up to 17 digits;"
+                + " cannot be held exactly: a field holds whole numbers of 64 bits, and doubles;"
                 + " for a text, put it in double quotes");
     }
 

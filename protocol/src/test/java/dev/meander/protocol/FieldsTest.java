@@ -55,7 +55,7 @@ class FieldsTest {
                     "state<g",
                     "state>f",
                     "state!=5",
-                    "state>5",
+                    "state>\"5\"",
                     "ok=true",
                     "ok!=false",
                     "zip=01234",
@@ -83,8 +83,7 @@ class FieldsTest {
     @Test
     void anUnquotedValueHasTheTypeOfTheField() {
         for (Object user : List.of(12345, "12345")) {
-            assertThat(List.of("user=12345", "user>=12345", "user<12346", "user!=12346"))
-                    .allMatch(condition -> holds(condition, "user", user));
+            assertThat(List.of("user=12345", "user!=12346")).allMatch(condition -> holds(condition, "user", user));
             assertThat(List.of("user!=12345", "user=12346", "user>12345"))
                     .noneMatch(condition -> holds(condition, "user", user));
         }
@@ -127,7 +126,7 @@ class FieldsTest {
                 "a=\"x",
                 "a=\"",
                 "a='x'",
-                "a=18446744073709551615")) {
+                "a>18446744073709551615")) {
             assertThatIllegalArgumentException().as(condition).isThrownBy(() -> Filter.ALL.and(condition));
         }
         for (String text : List.of("fish and chips", "5\"", "'t Zand", "a=b", "ANDORRA", "x?a=1&b=2")) {
@@ -160,6 +159,11 @@ class FieldsTest {
                 Map.entry("0.10000000000000001", 0.1),
                 Map.entry("0.10000000000000000555", 0.1),
                 Map.entry("0.10000000000000000000", 0.1),
+                Map.entry("33.3333333333333333", 100.0 / 3),
+                Map.entry("0.3333333333333333333333333333", 1.0 / 3),
+                Map.entry("0.9999999999999999999999999999", 1.0),
+                Map.entry("100000000000000000000", 1e20),
+                Map.entry("-9.223372036854776E18", Long.MIN_VALUE),
                 Map.entry("6.02e23", 6.02e23),
                 Map.entry("-0", 0.0));
         held.forEach((text, number) -> {
@@ -173,8 +177,6 @@ class FieldsTest {
                 "-9223372036854775809.0",
                 "18446744073709551615.0",
                 "9007199254740992.5",
-                "1.0000000000000001",
-                "0.12345678901234567890123",
                 "1e999",
                 "1e-999",
                 "1e-99999999999")) {
@@ -207,8 +209,6 @@ class FieldsTest {
             for (long whole = middle - 3; whole != middle + 4; whole++) {
                 entries.add(Attributes.of(Map.of("n", whole), false));
                 exact.add(BigDecimal.valueOf(whole));
-                entries.add(asDouble("n", (double) whole));
-                exact.add(new BigDecimal((double) whole));
             }
         }
         for (int i = 0; i < entries.size(); i++) {
@@ -217,6 +217,37 @@ class FieldsTest {
                         .as("%s and %s", exact.get(i), exact.get(j))
                         .isEqualTo(exact.get(i).compareTo(exact.get(j)));
             }
+        }
+    }
+
+    @Test
+    void aNumberThatWasRoundedAsItWasStoredStillEqualsTheTextThatWroteIt() {
+        for (long written :
+                new long[] {1700000000123456800L, 1700000000123456789L, -9007199254740993L, Long.MAX_VALUE}) {
+            ByteString stored = ByteString.copyFrom(asDouble("n", (double) written));
+            assertThat(List.of("=", "!=", "<", "<=", ">", ">="))
+                    .filteredOn(symbol -> Filter.ALL.and("n" + symbol + written).matches(stored))
+                    .containsExactly("=", "<=", ">=");
+            assertThat(Filter.ALL.and("n>" + (written - 2048)).matches(stored)).isTrue();
+        }
+        assertThat(holds(Filter.ALL.and("n", "<", 0x1p63), "n", Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void aNumberIsNeitherAboveNorBelowAText() {
+        for (String text : List.of("unknown", "4", "100", "30", "")) {
+            assertThat(List.of("battery>30", "battery>=30", "battery<30", "battery<=30", "battery>false"))
+                    .noneMatch(condition -> holds(condition, "battery", text));
+        }
+        assertThat(holds("battery>\"30\"", "battery", "unknown")).isTrue();
+        assertThat(holds("zip>01000", "zip", "01234")).isTrue();
+    }
+
+    @Test
+    void digitsThatNoNumberHoldsStillFindTheirText() {
+        for (String text : List.of("00340434161094015902123", "89014103211118510720", "0123e456")) {
+            assertThat(holds("parcel=" + text, "parcel", text)).isTrue();
+            assertThat(holds("parcel!=" + text, "parcel", text)).isFalse();
         }
     }
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A condition on a field, written apart from the system's. It is sent as its text, so its value is also a text to a field
- * that is one.
+ * A condition on a field, written apart from the system's. It is sent as its text, so for = and != its value is also a
+ * text to a field that is one.
  *
  * @param value a {@link Double}, a {@link Boolean} or a text, as fields are. A text must not read as one of the others.
  */
@@ -21,7 +21,8 @@ public record Where(String field, String operator, Object value) {
 
     private boolean holds(Map<String, Object> fields) {
         Object actual = fields.get(field);
-        if (actual == null || (actual.getClass() != value.getClass() && !(actual instanceof String))) {
+        boolean asText = actual instanceof String && (operator.equals("=") || operator.equals("!="));
+        if (actual == null || (actual.getClass() != value.getClass() && !asText)) {
             return actual != null && operator.equals("!=");
         }
         int order = switch (actual) {
