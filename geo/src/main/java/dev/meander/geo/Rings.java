@@ -1,6 +1,7 @@
 package dev.meander.geo;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.geometry.S2;
 import com.google.common.geometry.S2Error;
 import com.google.common.geometry.S2Loop;
@@ -25,6 +26,9 @@ final class Rings {
 
     /** 6 nm. Vertices this near count as one: the direction from one to the other is lost in rounding. */
     private static final double SAME = 1e-15;
+
+    /** In steradians, 4 square kilometres. */
+    private static final double EQUAL_AREAS = 1e-7;
 
     private Rings() {}
 
@@ -53,7 +57,7 @@ final class Rings {
             List<S2Point> others = new ArrayList<>();
             points.subList(0, i).forEach(others::addAll);
             points.subList(i + 1, points.size()).forEach(others::addAll);
-            S2Polygon shape = shape(Junctions.insert(points.get(i), others), isCut(rings.get(i)), name);
+            S2Polygon shape = shape(Junctions.insert(points.get(i), others), rings.get(i), name);
             if (i > 0 && !shapes.get(0).contains(shape)) {
                 throw new IllegalArgumentException(name + " is not inside its outer ring");
             }
@@ -120,10 +124,11 @@ final class Rings {
                 points, points.stream().filter(Rings::isOnAntimeridian).toList()));
     }
 
-    /** A band round the globe falls into loops when its cut is taken out, and is the side on which the cut was. */
-    private static S2Polygon shape(List<S2Point> ring, boolean cut, String name) {
+    /** A ring that was cut is the side on which the cut was. Without the cut, a band round the globe falls into loops. */
+    private static S2Polygon shape(List<S2Point> ring, List<Position> drawn, String name) {
+        boolean cut = isCut(drawn);
         List<S2Loop> loops = new ArrayList<>();
-        S2Point inside = null;
+        S2Point inside = enclosedPole(drawn);
         ArrayDeque<List<S2Point>> parts = new ArrayDeque<>(List.of(ring));
         while (!parts.isEmpty()) {
             List<S2Point> part = distinct(parts.remove());
@@ -142,12 +147,52 @@ final class Rings {
             parts.add(part.subList(seam.there + 1, seam.back));
             parts.add(rest);
         }
+        if (inside == null && Math.abs(loops.get(0).getArea() - 2 * Math.PI) < EQUAL_AREAS) {
+            return half(ring, drawn, name);
+        }
         S2Polygon shape = inside == null ? new S2Polygon(loops) : withSide(loops, inside, true);
         S2Error error = new S2Error();
         if (inside != null && shape.findValidationError(error)) {
             throw new IllegalArgumentException(name + " intersects itself: " + error.text());
         }
         return shape;
+    }
+
+    /** A pole that the ring goes to along a meridian, and comes back from along the same one a full turn later. */
+    private static @Nullable S2Point enclosedPole(List<Position> ring) {
+        Position before = null;
+        Position pole = null;
+        for (Position vertex : Iterables.concat(ring, ring)) {
+            if (isPole(vertex)) {
+                pole = vertex;
+            } else if (pole != null && before != null && Math.abs(vertex.lon() - before.lon()) == 360) {
+                return Geo.point(pole.lat(), 0);
+            } else {
+                before = vertex;
+                pole = null;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isPole(Position vertex) {
+        return Math.abs(vertex.lat()) == 90;
+    }
+
+    /** Neither side of this ring is the smaller, so it stands for the one that a flat map shows inside it. */
+    private static S2Polygon half(List<S2Point> ring, List<Position> drawn, String name) {
+        double clockwise = 0;
+        for (int i = 0; i < drawn.size(); i++) {
+            Position from = drawn.get(i);
+            Position to = drawn.get((i + 1) % drawn.size());
+            if (Math.abs(to.lon() - from.lon()) > 180 && !isPole(from) && !isPole(to)) {
+                throw new IllegalArgumentException(
+                        name
+                                + " halves the globe, so either side could be meant; cut it at the antimeridian, as for a flat map");
+            }
+            clockwise += (to.lon() - from.lon()) * (to.lat() + from.lat());
+        }
+        return new S2Polygon(new S2Loop(distinct(clockwise > 0 ? Lists.reverse(ring) : ring)));
     }
 
     /** Two edges of a ring, by their first vertices, that run both ways along one stretch of the antimeridian. */

@@ -130,6 +130,39 @@ class PolygonTest {
     }
 
     @Test
+    void aRingThatIsCutUpToAPoleHasThatPole() {
+        for (int pole : new int[] {1, -1}) {
+            for (int edge : new int[] {-60, 0, 60}) {
+                List<Position> cap = new ArrayList<>(parallel(edge * pole, -180, 180));
+                cap.addAll(parallel(90 * pole, 180, -180));
+                for (int start = 0; start < 2 * cap.size(); start++) {
+                    Collections.rotate(cap, start % 2);
+                    Collections.reverse(cap);
+                    Polygon polygon = of(cap);
+                    assertThat(polygon.contains((edge + 2) * pole, 13)).isTrue();
+                    assertThat(polygon.contains(90 * pole, 0)).isTrue();
+                    assertThat(polygon.contains((edge - 2) * pole, 13)).isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void ofTwoEqualHalvesARingHasTheOneThatAFlatMapShows() {
+        for (int west : new int[] {-180, -90, 0}) {
+            int east = west + 180;
+            List<Position> half = new ArrayList<>(ring(-90, west, -90, east, 0, east, 90, east, 90, west, 0, west));
+            for (int turn = 0; turn < 2; turn++) {
+                Collections.reverse(half);
+                assertThat(of(half).contains(10, west + 90)).isTrue();
+                assertThat(of(half).contains(10, Math.IEEEremainder(east + 90, 360)))
+                        .isFalse();
+            }
+        }
+        refused("halves the globe", parallel(0, -180, 180));
+    }
+
+    @Test
     void takesABandWithAnIslandOnTheCut() {
         List<Position> band = new ArrayList<>(parallel(-20, -180, 180));
         band.addAll(ring(-5, 180, 0, 175, 5, 180));
