@@ -106,8 +106,9 @@ final class ItemCommands {
         @Option(
                 names = {"-f", "--field"},
                 paramLabel = "NAME=VALUE",
-                description = "A number, true, false or else a text, which may be in double quotes; may be repeated.")
-        private Map<String, String> texts = new LinkedHashMap<>();
+                description =
+                        "A number, true, false or else a text, which may be in double quotes; once for each field.")
+        private List<String> texts = new ArrayList<>();
 
         @Option(names = "--ttl", paramLabel = "SECONDS", description = "Delete the item so much later.")
         private @Nullable Double ttlSeconds;
@@ -115,7 +116,8 @@ final class ItemCommands {
         /** Adds the value, fields and time to live that were given, and sends the write. */
         final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
             byte[] value = value(text);
-            Map<String, @Nullable Object> fields = new HashMap<>(Maps.transformValues(texts, Save::fieldValue));
+            Map<String, @Nullable Object> fields =
+                    new HashMap<>(Maps.transformValues(byName("--field", texts), Save::fieldValue));
             for (String name : removed) {
                 checkArgument(fields.put(name, null) == null, "the field %s is both set and removed", name);
             }
@@ -129,6 +131,17 @@ final class ItemCommands {
                                 + describe(outcome.fields(), null, ", with ") + ".");
             }
             return Exit.OK;
+        }
+
+        /** An option of the type Map would keep only the last value of a name. */
+        static Map<String, String> byName(String option, List<String> pairs) {
+            Map<String, String> values = new LinkedHashMap<>();
+            for (String pair : pairs) {
+                String[] parts = pair.split("=", 2);
+                checkArgument(parts.length == 2, "%s takes NAME=VALUE, not %s", option, pair);
+                checkArgument(values.put(parts[0], parts[1]) == null, "%s has the field %s twice", option, parts[0]);
+            }
+            return values;
         }
 
         private static Object fieldValue(String text) {
@@ -196,8 +209,8 @@ final class ItemCommands {
         @Option(names = "--remove", paramLabel = "NAME", description = "Take this field away; may be repeated.")
         private List<String> removed = new ArrayList<>();
 
-        @Option(names = "--add", paramLabel = "NAME=NUMBER", description = "Add to this field; may be repeated.")
-        private Map<String, String> amounts = new LinkedHashMap<>();
+        @Option(names = "--add", paramLabel = "NAME=NUMBER", description = "Add to this field; once for each field.")
+        private List<String> amounts = new ArrayList<>();
 
         @Option(
                 names = "--upsert",
@@ -211,7 +224,7 @@ final class ItemCommands {
             }
             Write write = Write.patch(layer, id);
             write = lat == null || lon == null ? write : write.at(lat, lon);
-            for (Map.Entry<String, String> amount : amounts.entrySet()) {
+            for (Map.Entry<String, String> amount : byName("--add", amounts).entrySet()) {
                 write = write.add(amount.getKey(), FieldValues.number(amount.getValue()));
             }
             return save(upsert ? write.upsert() : write, text, removed);

@@ -37,6 +37,12 @@ class UsersTextTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"patch a --add n=-3 --add n=1", "put a 1 2 -f n=1 --field n=2"})
+    void aFieldThatIsGivenTwiceIsRefused(String command) {
+        Run.meander((Object[]) (command + " --cluster " + dir).split(" ")).exits(Exit.INVALID, "the field n twice");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"delete -hQ3k9", "put a 1 2 -hello", "put a 1 2 -lovely"})
     void aWordThatStartsLikeAShortOptionIsNotTakenForIt(String command) {
         Run.meander((Object[]) (command + " --cluster " + dir).split(" ")).exits(Exit.INVALID, "For more: meander");
