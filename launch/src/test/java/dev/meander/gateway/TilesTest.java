@@ -68,6 +68,16 @@ class TilesTest {
     }
 
     @Test
+    void aLargeNegativeNumberHasItsSignInTheHighBits(Rig rig) throws Exception {
+        rig.http
+                .send("PUT", Http.item("signed", "a"), "{'lat':1,'lon':2,'fields':{'n':-5000000000000000000}}")
+                .ok();
+
+        assertThat(tile(rig, "signed/0/0/0.mvt").getLayers(0).getValues(1).getNegative())
+                .isEqualTo(-5000000000000000000L);
+    }
+
+    @Test
     void aBoxPastLongitude180IsWrapped(Rig rig) {
         rig.client.put("wrapped", "a", -70, 179.5, new byte[0]);
         rig.client.put("wrapped", "b", -70, -179.5, new byte[0]);

@@ -82,7 +82,7 @@ final class TileWriter {
     private static VectorTile.Value.Builder valueOf(Object value) {
         VectorTile.Value.Builder wire = VectorTile.Value.newBuilder();
         return switch (value) {
-            case Long whole -> wire.setWhole(whole);
+            case Long whole -> whole < 0 ? wire.setNegative(whole) : wire.setWhole(whole);
             case Double number -> wire.setNumber(number);
             case Boolean flag -> wire.setFlag(flag);
             default -> wire.setText((String) value);
