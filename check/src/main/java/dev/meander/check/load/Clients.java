@@ -267,7 +267,7 @@ public final class Clients implements AutoCloseable {
 
     private Write write(Change change, Role role, Door door) {
         long start = recorder.now();
-        // This thread is virtual, and may wait seconds for a carrier after the write has ended.
+        // The earlier a write is known to have ended, the more reads must show it.
         CompletableFuture<Long> end = new CompletableFuture<>();
         Write write;
         try {

@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 
 /** Threads that each repeat one step, with random pauses, until they are closed. */
 public final class Crew implements AutoCloseable {
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    /** They time their own calls, and a virtual thread may wait seconds for a carrier after its call has ended. */
+    private final ExecutorService threads =
+            Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+
     private final List<Future<?>> running = new ArrayList<>();
     private final CountDownLatch stop = new CountDownLatch(1);
     private final SplittableRandom seeds;
