@@ -110,10 +110,14 @@ class LiveMapTest {
             Rig.await("the outage is shown", () -> text("#health").equals("control range down"));
             assertThat(browser.findElements(By.cssSelector("body.stale #health.bad")))
                     .isNotEmpty();
+            assertThat(text("#legend")).isEqualTo("Any range may have stopped serving.");
+            assertThat(browser.executeScript("return document.querySelectorAll('#nodes .bad').length"))
+                    .isEqualTo(2L);
 
             browser.navigate().refresh();
             Rig.await("a new page shows the outage", () -> text("#health").equals("control range down"));
             Rig.await("it draws the ranges", () -> paintedTiles() > 0);
+            assertThat(text("#nodes")).contains(own.cluster.names());
             assertThat(text("#totals")).as("figures that nobody knows").isEmpty();
         } finally {
             browser.get("about:blank");
@@ -148,7 +152,7 @@ class LiveMapTest {
         browser.get(rig.http.base() + "/map#25,25,12");
         browser.executeScript("""
                 const real = fetch;
-                window.fetch = (path, options) => path.includes('/items/') ? Promise.reject(new Error('no majority')) : real(path, options);""");
+                window.fetch = (path, options) => path.includes('/reads') ? Promise.reject(new Error('no majority')) : real(path, options);""");
         browser.findElement(By.id("place")).sendKeys("25, 25\n");
         Rig.await("the failure is shown", () -> text("#results .value .bad").equals("not read: no majority"));
         browser.get("about:blank");
@@ -171,9 +175,7 @@ class LiveMapTest {
         browser.findElement(By.id("shown")).sendKeys("drawn\n");
         Rig.await("the layer is suggested", () -> text("#layers").contains("drawn: 3K"));
         Rig.await("the items are counted", () -> text("#in-view").startsWith("3K items in view"));
-        Rig.await("the tiles are drawn", () -> Boolean.TRUE.equals(browser.executeScript("""
-                return [...document.querySelectorAll('.items canvas')]
-                  .some(tile => tile.getContext('2d').getImageData(0, 0, 512, 512).data.some(Boolean));""")));
+        Rig.await("the tiles are drawn", LiveMapTest::tilesShowItems);
 
         browser.executeScript("location.hash = '-55,179.99,11'");
         Rig.await("the watch is ready", () -> text("#in-view").equals("1 item in view, live"));
@@ -184,6 +186,60 @@ class LiveMapTest {
         rig.client.delete("drawn", MARKUP);
         Rig.await("the item has left", () -> text("#in-view").equals("0 items in view, live"));
         assertThat(browser.findElements(By.cssSelector("path.item, img"))).isEmpty();
+        browser.get("about:blank");
+    }
+
+    @Test
+    void whatIsNoLongerLiveIsNotShownAsCurrent(Rig rig) {
+        rig.client.put("fading", "gone", 40, -40.01, new byte[0]);
+        rig.client.put("fading", "kept", 40, -39.99, new byte[0]);
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#40,-40,12");
+        // The watch waits for `begin`, and from `mute` on nothing more of the layer arrives.
+        browser.executeScript("""
+                const real = fetch, begun = new Promise(resolve => window.begin = resolve);
+                window.fetch = async (path, options) => {
+                  if (window.mute && path.includes('fading')) await new Promise(() => {});
+                  if (!path.includes('v1/watch')) return real(path, options);
+                  await begun;
+                  return new Response((await real(path, options)).body.pipeThrough(
+                    new TransformStream({transform: (part, out) => window.mute || out.enqueue(part)})));
+                };""");
+        browser.findElement(By.id("shown")).sendKeys("fading\n");
+        Rig.await("the tiles are drawn", LiveMapTest::tilesShowItems);
+        browser.executeScript("begin()");
+        Rig.await("the watch is ready", () -> text("#in-view").equals("2 items in view, live"));
+        rig.client.delete("fading", "gone");
+        Rig.await("the item has left", () -> text("#in-view").equals("1 item in view, live"));
+
+        browser.executeScript("window.mute = true");
+        Rig.await("the silence is shown", () -> text("#in-view").equals("The gateway does not answer."));
+        assertThat(browser.findElement(By.cssSelector("path.item")).getCssValue("filter"))
+                .contains("grayscale");
+
+        browser.executeScript("location.hash = '40.001,-40,12'");
+        Rig.await(
+                "the view has moved",
+                () -> browser.findElements(By.cssSelector("path.item")).isEmpty());
+        assertThat(tilesShowItems()).isFalse();
+        browser.get("about:blank");
+    }
+
+    private static boolean tilesShowItems() {
+        return Boolean.TRUE.equals(browser.executeScript("""
+                return [...document.querySelectorAll('.items canvas')]
+                  .some(tile => tile.getContext('2d').getImageData(0, 0, 512, 512).data.some(Boolean));"""));
+    }
+
+    @Test
+    void oddNamesAndTheTimeOfASearchAreShown(Rig rig) {
+        rig.client.put("dots", "..", 45, -45, "above".getBytes(UTF_8));
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#45,-45,12,東京 Dépôt, A+B & 5%");
+        Rig.await("the label is shown", () -> text(".leaflet-tooltip b").equals("東京 Dépôt, A+B & 5%"));
+        browser.findElement(By.id("place")).sendKeys("45, -45\n");
+        Rig.await("the value is shown", () -> text("#results .value").equals("above"));
+        assertThat(text("#summary")).containsPattern("at \\d\\d:\\d\\d:\\d\\d");
         browser.get("about:blank");
     }
 
@@ -225,7 +281,7 @@ class LiveMapTest {
         browser.findElement(By.id("place")).sendKeys("20, 20\n");
         Rig.await("the value is shown", () -> text("#results .value").equals("x" + "🚲".repeat(59)));
         assertThat((Long) browser.executeScript("""
-                return performance.getEntriesByType('resource').find(each => each.name.includes('/items/')).decodedBodySize""")).isBetween(1L, 2000L);
+                return performance.getEntriesByType('resource').find(each => each.name.includes('/reads')).decodedBodySize""")).isBetween(1L, 2000L);
     }
 
     @Test

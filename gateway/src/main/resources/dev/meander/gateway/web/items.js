@@ -6,6 +6,8 @@ import {$, api, call, compact, element, nearestCopy, plural} from './view.js';
 const MAX_WATCHED = 2000;
 const MAX_SUGGESTED = 1000;
 const REFRESH_MS = 3000;
+/** A quiet watch sends its cursor every 6 s, and a call has 10 s to fail. */
+const SILENCE_MS = 13000;
 
 export function enableItems(map) {
   const dots = L.layerGroup().addTo(map);
@@ -13,7 +15,7 @@ export function enableItems(map) {
 
   function choose() {
     tiles?.remove();
-    tiles = $('shown').value ? new TileLayer($('shown').value, error => say(error.message, 'bad')).addTo(map) : null;
+    tiles = $('shown').value ? new TileLayer($('shown').value, fail) : null;
     say('');
     follow();
   }
@@ -24,29 +26,33 @@ export function enableItems(map) {
     const {signal} = following = new AbortController();
     showTiles();
     while (tiles && !document.hidden && !signal.aborted) {
-      await update(signal).catch(error => signal.aborted || say(error.message, 'bad'));
+      const silence = watchdog();
+      await update(AbortSignal.any([signal, silence.signal]), silence.reset).catch(error => signal.aborted || fail(error));
       await new Promise(resolve => setTimeout(resolve, REFRESH_MS));
     }
   }
 
-  async function update(signal) {
+  async function update(signal, onEvent) {
     const view = map.getBounds();
     const query = new URLSearchParams(
       {layer: tiles.layer, south: view.getSouth(), west: view.getWest(), north: view.getNorth(), east: view.getEast()});
     const {cells} = await (await call(`v1/grid?${query}&zoom=0`, signal)).json();
     const count = cells[0]?.count ?? 0;
-    if (count <= MAX_WATCHED) return watch(await call(`v1/watch?${query}&values=false`, signal), signal);
+    if (count <= MAX_WATCHED) return watch(await call(`v1/watch?${query}&values=false`, signal), signal, onEvent);
     showTiles();
-    say(`${compact(count)} items in view. Zoom in to see them move.`);
     await tiles.refresh();
+    signal.throwIfAborted();
+    say(`${compact(count)} items in view. Zoom in to see them move.`);
   }
 
-  /** Ends with the stream, or once far too many have entered. */
-  async function watch(response, signal) {
+  /** Returns once far too many have entered, and fails with the stream. */
+  async function watch(response, signal, onEvent) {
     const byId = new Map();
     let ready = false;
     for await (const {event, item} of eventsOf(response)) {
-      if (signal.aborted || byId.size > 2 * MAX_WATCHED) return;
+      signal.throwIfAborted();
+      onEvent();
+      if (byId.size > 2 * MAX_WATCHED) return showTiles();
       const place = () => [item.lat, nearestCopy(item.lon, map.getCenter().lng)];
       if (event === 'enter') {
         byId.set(item.id, L.circleMarker(place(), {...DOT, className: 'item'}).bindTooltip(element('span', '', item.id)));
@@ -58,7 +64,7 @@ export function enableItems(map) {
         byId.delete(item.id);
       } else if (event === 'ready') {
         ready = true;
-        tiles.setOpacity(0);
+        tiles.remove();
         dots.clearLayers();
         byId.forEach(dot => dots.addLayer(dot));
       } else if (item.error) {
@@ -66,17 +72,21 @@ export function enableItems(map) {
       }
       if (ready && event !== 'update') say(`${plural(byId.size, 'item')} in view, live`);
     }
+    throw new Error('The gateway has ended the watch.');
   }
 
+  /** Tiles keep no picture while they are off the map, so none outlasts a watch. */
   function showTiles() {
     dots.clearLayers();
-    tiles?.setOpacity(1);
+    if (!tiles || map.hasLayer(tiles)) return;
+    say('');
+    tiles.addTo(map);
   }
 
   map.on('moveend', follow);
   document.addEventListener('visibilitychange', follow);
   $('shown').addEventListener('change', choose);
-  $('shown').addEventListener('focus', () => suggestLayers().catch(error => say(error.message, 'bad')));
+  $('shown').addEventListener('focus', () => suggestLayers().catch(fail));
 }
 
 async function suggestLayers() {
@@ -84,8 +94,24 @@ async function suggestLayers() {
   $('layers').replaceChildren(...largest.map(({layer, count}) => new Option(`${layer}: ${compact(count)}`, layer)));
 }
 
+/** After a failure, whatever is drawn turns grey until there is better news. */
 function say(textContent, className = 'dim') {
   Object.assign($('in-view'), {textContent, className});
+  document.body.classList.toggle('stale-items', className === 'bad');
+}
+
+const fail = error => say(error.message, 'bad');
+
+/** Its signal is aborted unless it is reset in time. */
+function watchdog() {
+  const controller = new AbortController();
+  let timer;
+  const reset = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(new Error('The gateway does not answer.')), SILENCE_MS);
+  };
+  reset();
+  return {signal: controller.signal, reset};
 }
 
 /** In place of an EventSource, which cannot send a token. */

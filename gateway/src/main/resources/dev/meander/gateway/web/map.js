@@ -6,7 +6,7 @@ import {enableItems} from './items.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
 import {isRunning, showBadge, showNotices, showProblems, troubleOf} from './trouble.js';
-import {$, api, colourOf, compact, element, nearestCopy, plural, serverLabel, tinted} from './view.js';
+import {$, api, colourOf, compact, element, nearestCopy, plural, serverLabel, timeOfDay, tinted} from './view.js';
 
 const POLL_MS = 1000;
 const LATE_MS = 3000, TIMEOUT_MS = 10000;
@@ -54,8 +54,10 @@ function followAddress() {
   const [lat, lon, zoom] = view.length === 3 && view.every(Number.isFinite) ? view : [28, 10, 2];
   map.setView([lat, lon], zoom);
   if (parts[3]) {
+    // Unlike decodeURIComponent, this leaves a lone percent sign as it is.
+    const label = new URLSearchParams(`=${parts.slice(3).join().replace(/[+&]/g, encodeURIComponent)}`).get('');
     pin.setLatLng([lat, lon]).addTo(map).unbindTooltip()
-      .bindTooltip(element('b', '', parts[3]), {permanent: true, direction: 'top', offset: [0, -8]});
+      .bindTooltip(element('b', '', label), {permanent: true, direction: 'top', offset: [0, -8]});
   }
 }
 
@@ -98,7 +100,8 @@ function update(status) {
   showProblems(status.problems.map(sentences), all, goTo);
   showNotices(status.notices.map(sentences));
   setOutage(status.current ? null : 'control range down');
-  if (outage && reported) return;
+  if (outage) showNodes(status.nodes);
+  if (outage && reported) return paintRanges();
   const before = reported && {nodes, ranges};
   reported = !outage;
   nodes = status.nodes;
@@ -109,7 +112,7 @@ function update(status) {
   showBadge(`${nodes.filter(node => node.state === 'up').length} of ${plural(nodes.length, 'server')} up`,
     {bad: status.problems.length > 0, stale: false});
   showTotals(status.totals);
-  showNodes();
+  showNodes(nodes);
   showBusiest();
   if (!before) return;
   changesBetween(before.ranges, ranges).slice(-EVENTS_SHOWN).forEach(announce);
@@ -135,7 +138,7 @@ function showTotals({splits, merges, moves}) {
     ([name, value]) => element('div', '', element('dd', '', compact(value)), element('dt', '', name))));
 }
 
-function showNodes() {
+function showNodes(nodes) {
   const fullest = Math.max(1, ...nodes.map(node => node.items));
   const byZone = (a, b) => `${a.zone} ${a.name}`.localeCompare(`${b.zone} ${b.name}`, 'en', {numeric: true});
   const troubledFirst = (a, b) => (a.state === 'up') - (b.state === 'up');
@@ -143,7 +146,8 @@ function showNodes() {
     const bar = tinted(element('span', 'bar'), node.name);
     bar.style.width = `${100 * node.items / fullest}%`;
     return element('li', '', serverLabel(node.name), element('span', 'dim', node.zone),
-      node.state === 'up' ? bar : element('span', 'bad', node.state), element('span', '', compact(node.items)));
+      node.state !== 'up' ? element('span', 'bad', node.state) : outage ? element('span', '', 'up') : bar,
+      element('span', '', outage ? '' : compact(node.items)));
   }));
 }
 
@@ -180,7 +184,7 @@ function paintRanges() {
   const count = kind => plural(troubles.get(kind).length, 'range');
   $('legend').replaceChildren(
     ...troubles.has('failing') ? [key('bad', TROUBLE.failing.fill, `${count('failing')} not serving`)] : [],
-    ...troubles.has('risk') ? [key('', TROUBLE.risk.stripe, `${count('risk')} missing a replica`)] : [],
+    ...outage ? ['Any range may have stopped serving.'] : troubles.has('risk') ? [key('', TROUBLE.risk.stripe, `${count('risk')} missing a replica`)] : [],
     ...choice === 'heat' ? [...HEAT_RAMP.map((colour, step) =>
       key('', colour, `${compact(100 * hottest * (step / (HEAT_RAMP.length - 1)) ** 2)}%`)), 'of the load that splits'] : []);
 }
@@ -194,7 +198,7 @@ function announce({range, kind, text}) {
 /** Each topic keeps its own lines, so that the repairs after a failure do not push the failure out. */
 function logEvent(topic, className, kind, text) {
   const line = element(topic === 'range' ? 'button' : 'p', className,
-    element('span', 'dim', new Date().toLocaleTimeString('en-GB')), element('b', '', kind), element('span', '', text));
+    element('span', 'dim', timeOfDay()), element('b', '', kind), element('span', '', text));
   $('events').prepend(element('li', `about-${topic}`, line));
   $('events').querySelectorAll(`.about-${topic}`)[EVENTS_SHOWN]?.remove();
   return line;

@@ -2,7 +2,7 @@
 
 import {positionOfKey} from './curve.js';
 import {CurveLayer, circleLayer} from './layers.js';
-import {$, api, element, metres, nearestCopy, plural, serverLabel} from './view.js';
+import {$, api, call, element, metres, nearestCopy, plural, serverLabel, timeOfDay} from './view.js';
 
 const AUTO_RADIUS_PIXELS = 80;
 /** Each value takes a request, so only these few are fetched unasked. */
@@ -34,7 +34,7 @@ export function enableSearch(map) {
     $('clear').hidden = false;
     $('summary').className = answer.error ? 'bad' : '';
     if (answer.error) {
-      $('summary').textContent = answer.error.message;
+      $('summary').textContent = `At ${timeOfDay()}: ${answer.error.message}`;
     } else {
       show(answer, radius, performance.now() - began);
     }
@@ -50,7 +50,7 @@ export function enableSearch(map) {
     });
     followView();
     const found = count === Number($('limit').value) ? `Nearest ${count}` : plural(count, 'item');
-    $('summary').textContent = `${found} within ${metres(radius)}, in ${millis.toFixed(0)} ms`;
+    $('summary').textContent = `${found} within ${metres(radius)} at ${timeOfDay()}, in ${millis.toFixed(0)} ms`;
     $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
       ...explain.servers.map(serverLabel));
     $('results').replaceChildren(...items.map((item, at) => {
@@ -108,8 +108,10 @@ function autoRadius(map, centre) {
 
 /** The start of its value as a text, or an element that says why there is none. */
 async function valueOf({layer, id}) {
-  const path = `v1/layers/${encodeURIComponent(layer)}/items/${encodeURIComponent(id)}?preview=true`;
-  const item = await api(path).catch(error => ({error}));
+  // A browser would take the names . and .. out of a path.
+  const reads = [{op: 'get', layer, id, preview: true}];
+  const item = await call('v1/reads', undefined, {reads}).then(async response => (await response.json()).results[0])
+    .catch(error => ({error}));
   if (item.error) return element('span', 'bad', `not read: ${item.error.message}`);
   return item.value_base64 ? '(binary)' : [...item.value ?? ''].slice(0, 60).join('');
 }

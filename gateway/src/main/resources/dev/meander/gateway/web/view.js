@@ -7,6 +7,7 @@ const colours = new Map();
 export const $ = id => document.getElementById(id);
 export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3}).format;
 export const plural = (count, noun) => `${count} ${noun}${count === 1 ? '' : 's'}`;
+export const timeOfDay = () => new Date().toLocaleTimeString('en-GB');
 export const metres = m => m < 1000 ? `${m.toFixed(m < 10 ? 1 : 0)} m` : `${(m / 1000).toFixed(m < 1e5 ? 1 : 0)} km`;
 
 /** The longitude of the same meridian in the copy of the world that is nearest to `near`. */
@@ -36,10 +37,11 @@ export function tinted(made, server) {
 
 export const serverLabel = name => tinted(element('span', 'server', name), name);
 
-/** The response, unless it is an error. */
-export async function call(path, signal = AbortSignal.timeout(TIMEOUT_MS)) {
+/** The response, unless it is an error. With a body it is a POST. */
+export async function call(path, signal = AbortSignal.timeout(TIMEOUT_MS), body) {
   const token = $('token').value;
-  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}, signal});
+  const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}, signal,
+    ...body && {method: 'POST', body: JSON.stringify(body)}});
   $('login').hidden = response.status !== 401;
   if (!response.ok) throw new Error((await response.json()).error.message);
   return response;
