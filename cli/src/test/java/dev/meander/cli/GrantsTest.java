@@ -245,7 +245,9 @@ class GrantsTest {
             assertRefused(() -> client.get("taxis", "0"));
             assertRefused(waiting::get);
             assertRefused(watching::get);
-            assertThat(events.takeWhile(line -> !line.contains("revoked")).toList())
+            assertThat(events.toList().stream()
+                            .takeWhile(line -> !line.contains("revoked"))
+                            .toList())
                     .endsWith("event: error")
                     .noneMatch(line -> line.contains("afterwards"));
             assertThat(say(socket, "ZCARD taxis")).startsWith("-NOAUTH");

@@ -2,6 +2,7 @@ package dev.meander.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -17,6 +18,14 @@ class ChangesOverHttpTest {
 
     ChangesOverHttpTest(Rig rig) {
         this.http = rig.http;
+    }
+
+    @Test
+    void aWaitEndsOnceItsCallerHasClosedItsSide() throws IOException {
+        String target = "/v1/changes?layer=forsaken&wait_s=300&cursor=" + open("layer=forsaken");
+
+        assertThat(Http.raw(http.port(), "GET " + target + " HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+                .startsWith("HTTP/1.1 200");
     }
 
     @Test

@@ -3,10 +3,15 @@ package dev.meander.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.ClientOptions;
 import dev.meander.client.Fences;
 import dev.meander.client.Watch;
 import dev.meander.client.WatchEvent;
+import dev.meander.net.Security;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -56,6 +61,48 @@ class WatchesOverHttpTest {
             assertThat(after.next())
                     .isEqualTo("leave {'layer':'watched','id':'a','version':'" + unfit + "','op':'put'}");
             assertThat(after.next()).isEqualTo("ready {}");
+        }
+    }
+
+    @Test
+    void aQuietWatchGivesItsCursorInAnEventWithData() {
+        try (Events events = new Events(http, "POST", "/v1/watch?layer=quiet", SQUARE, "")) {
+            assertThat(events.next()).isEqualTo("ready {}");
+            assertThat(events.lines.next() + events.lines.next() + events.lines.next())
+                    .matches("event: cursordata: \\{}id: \\S+");
+        }
+    }
+
+    @Test
+    void noEventHoldsACharacterThatEndsALine() {
+        put("breaks", "{'lat':1,'lon':2,'value':'é\\u0085Å\\n\\u2028\\u2027\\u2029'}");
+        try (Events events = new Events(http, "POST", "/v1/watch?layer=breaks", SQUARE, "")) {
+            assertThat(events.next()).contains("'value':'é\\u0085Å\\n\\u2028‧\\u2029'");
+        }
+    }
+
+    @Test
+    void aBrowserThatResumesInAnOutageIsNotToldToGiveUp() throws IOException {
+        String watch = "/v1/watch?layer=out&lat=1&lon=2&radius_m=3";
+        try (Events before = new Events(http, "GET", watch, "", "");
+                ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                Gateway alone = Gateway.start(new GatewayConfig(
+                        ClientOptions.of("127.0.0.1:" + silent.getLocalPort()).withTimeout(Duration.ofMillis(300)),
+                        "127.0.0.1:0",
+                        "127.0.0.1:0",
+                        1,
+                        Security.none(),
+                        64 << 20))) {
+            assertThat(before.next()).isEqualTo("ready {}");
+            Http cutOff = new Http(alone);
+            String request =
+                    "GET " + watch + " HTTP/1.1\r\nHost: localhost\r\nLast-Event-ID: " + before.id + "\r\n\r\n";
+
+            assertThat(Http.raw(cutOff.port(), request))
+                    .startsWith("HTTP/1.1 200")
+                    .contains("event: error", "unavailable")
+                    .endsWith("\r\n0\r\n\r\n");
+            assertThat(cutOff.get(watch).status()).isEqualTo(503);
         }
     }
 
@@ -153,7 +200,7 @@ class WatchesOverHttpTest {
             HttpResponse<Stream<String>> response = http.client()
                     .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
                     .join();
-            assertThat(response.headers().firstValue("content-type")).hasValue("text/event-stream");
+            assertThat(response.headers().firstValue("content-type")).hasValue("text/event-stream; charset=utf-8");
             body = response.body();
             lines = body.iterator();
             id = lastId;
@@ -163,15 +210,16 @@ class WatchesOverHttpTest {
             return Stream.generate(this::next).limit(count).collect(Collectors.toSet());
         }
 
-        /** Its name and data, with single quotes. A minute of only ids is a failure. */
+        /** Its name and data, with single quotes. A minute of only cursors is a failure. */
         String next() {
             for (int quiet = 0; quiet < 12; quiet++) {
-                id = lines.next().substring("id: ".length());
-                String name = lines.next();
-                if (!name.isEmpty()) {
-                    return (name + lines.next() + lines.next())
-                            .replaceFirst("event: (\\w+)data:", "$1")
-                            .replace('"', '\'');
+                String event = lines.next() + lines.next();
+                String last = lines.next();
+                assertThat(last).startsWith("id: ");
+                assertThat(lines.next()).isEmpty();
+                id = last.substring("id: ".length());
+                if (!event.startsWith("event: cursor")) {
+                    return event.replaceFirst("event: (\\w+)data:", "$1").replace('"', '\'');
                 }
             }
             throw new AssertionError("no event has come");

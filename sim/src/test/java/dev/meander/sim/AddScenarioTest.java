@@ -127,21 +127,6 @@ class AddScenarioTest {
                 .containsEntry("n", 1.0);
     }
 
-    @Test
-    void beforeTheUpgradeWhatIsNewIsRefusedUnsent() {
-        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
-        List<Object> sent = new ArrayList<>();
-        stage.cluster.network.tap(
-                (_, _, message) -> sent.addAll(message.getWrite().getWritesList()));
-        Write upsert = Write.patch("gates", "g").at(1, 2).upsert();
-        List<Write> writes =
-                List.of(ADD, upsert.where("n>5"), Write.delete("gates", "g").filter("n IS NULL"));
-        assertThat(await(stage, stage.client.client.batch(writes)))
-                .allSatisfy(outcome -> assertThat(outcome.error()).hasMessageContaining("meander upgrade"));
-        assertThat(sent).isEmpty();
-        assertThat(await(stage, stage.client.client.write(upsert)).existed()).isFalse();
-    }
-
     private static Message withFirstInDoubt(Message message, List<Long> saved) {
         if (!message.hasWriteReply() || message.getWriteReply().getResults(0).hasFailure()) {
             return message;

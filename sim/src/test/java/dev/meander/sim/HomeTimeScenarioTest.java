@@ -245,9 +245,9 @@ class HomeTimeScenarioTest {
             machine.computer.jumpWallClock(wallClocksLeap ? 86_400 * SECONDS : 0);
             machine.install(Rollout.NEW, _ -> {}, (_, _) -> {});
             machine.stop(false);
-            machine.start();
-            stage.rest();
         }
+        stage.cluster.machines.forEach(Machine::start);
+        stage.rest();
         stage.cluster.await("the upgrade", 30, () -> {
             var _ = stage.client.client.control(Rollout.UPGRADE);
             return stage.leader(HOME).host().version().current() == Rollout.NEW.newest();

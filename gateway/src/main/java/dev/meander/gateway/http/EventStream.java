@@ -1,5 +1,6 @@
 package dev.meander.gateway.http;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Pages;
 import dev.meander.client.Watch;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a watch as server-sent events, as fast as the caller reads them. The head waits for the first, so that an early failure gets its status. */
 final class EventStream {
-    static final String TYPE = "text/event-stream";
+    static final String TYPE = "text/event-stream; charset=utf-8";
 
     private final Exchange exchange;
     private final Pages<WatchPage> pages;
@@ -75,17 +76,14 @@ final class EventStream {
         Bytes text = exchange.worker().scratch();
         EventsJson json = new EventsJson(text, values, numericIds);
         for (WatchEvent event : page.events()) {
-            text.add("id: ")
-                    .add(event.cursor())
-                    .add("\nevent: ")
-                    .add(event.type().label())
-                    .add("\ndata: ");
+            text.add("event: ").add(event.type().label()).add("\ndata: ");
             json.addData(event);
-            text.add("\n\n");
+            // Last, since some clients keep an id even if the rest of its event never comes.
+            text.add("\nid: ").add(event.cursor()).add("\n\n");
         }
         if (page.events().isEmpty()) {
-            // Without data it is no event, but a browser keeps the id.
-            text.add("id: ").add(page.cursor()).add("\n\n");
+            // Some clients would discard an id without data.
+            text.add("event: cursor\ndata: {}\nid: ").add(page.cursor()).add("\n\n");
         }
         exchange.requireRoom(text.size());
         exchange.stream(TYPE, text.take(exchange.connection.channel.alloc()), false);
@@ -101,18 +99,25 @@ final class EventStream {
         pages.close();
         exchange.restartTiming();
         if (thrown == null) {
-            exchange.breakOff(null);
-        } else if (begun) {
-            MeanderException error = Refusal.of(thrown).error;
+            exchange.breakOff();
+            return;
+        }
+        MeanderException error = Refusal.of(thrown).error;
+        if (begun || isToBeRetriedByBrowser(error.code())) {
             Bytes text = exchange.worker()
                     .scratch()
                     .add("event: error\ndata: ")
                     .add(Json.error(error))
                     .add("\n\n");
-            exchange.stream(TYPE, Unpooled.wrappedBuffer(text.take()), false);
-            exchange.breakOff(error.code());
+            exchange.endStream(TYPE, Unpooled.wrappedBuffer(text.take()), error.code());
         } else {
             exchange.fail(thrown);
         }
+    }
+
+    /** An {@code EventSource} that resumes gives up for good at any status but 200. */
+    private boolean isToBeRetriedByBrowser(ErrorCode code) {
+        return (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED)
+                && exchange.headers().contains("last-event-id");
     }
 }

@@ -273,10 +273,17 @@ final class Exchange {
         }
     }
 
-    /** Ends a stream that is never whole: what has been sent still arrives, but no last chunk. */
-    void breakOff(@Nullable ErrorCode error) {
+    /** Ends a stream that is not whole: what has been sent still arrives, but no last chunk. */
+    void breakOff() {
         keepAlive = false;
-        complete(error);
+        complete(null);
+    }
+
+    /** Ends a stream with a part that tells of its failure. Without a last chunk, some clients discard what they have yet to read. */
+    void endStream(String type, ByteBuf part, ErrorCode error) {
+        keepAlive = false;
+        partFailed = error;
+        stream(type, part, true);
     }
 
     /** Builds shapes on another thread, since that would hold up every connection of this one. */

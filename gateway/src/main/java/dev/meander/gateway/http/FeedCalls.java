@@ -60,7 +60,8 @@ final class FeedCalls {
                 .thenAccept(page -> {
                     if (page.changes().isEmpty()
                             && endNanos - System.nanoTime() > 0
-                            && exchange.connection.channel.isActive()) {
+                            && exchange.connection.channel.isActive()
+                            && !exchange.connection.isFinishing()) {
                         poll(exchange, feed.after(page.cursor()), endNanos);
                         return;
                     }

@@ -51,6 +51,10 @@ final class Strings {
                 if (!Utf8.isWellFormed(from, at, end - at)) {
                     return false;
                 }
+                if (hasLineBreak(from, at, end)) {
+                    size = putEscapingLineBreaks(from, at, end, to, size);
+                    break;
+                }
                 validated = true;
             }
             size = put(from[at++], to, size);
@@ -78,12 +82,43 @@ final class Strings {
             to[at] = next;
             return at + 1;
         }
+        return putEscape((char) next, to, at);
+    }
+
+    private static int putEscape(char character, byte[] to, int at) {
         to[at] = '\\';
         to[at + 1] = 'u';
-        to[at + 2] = '0';
-        to[at + 3] = '0';
-        to[at + 4] = (byte) HexFormat.of().toHighHexDigit(next);
-        to[at + 5] = (byte) HexFormat.of().toLowHexDigit(next);
+        for (int digit = 0; digit < 4; digit++) {
+            to[at + 2 + digit] = (byte) HexFormat.of().toLowHexDigit(character >> (12 - 4 * digit));
+        }
         return at + LONGEST_ESCAPE;
+    }
+
+    private static boolean hasLineBreak(byte[] from, int start, int end) {
+        for (int at = start; at < end; at++) {
+            if (lineBreak(from, at) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int putEscapingLineBreaks(byte[] from, int start, int end, byte[] to, int offset) {
+        int size = offset;
+        for (int at = start; at < end; ) {
+            char lineBreak = lineBreak(from, at);
+            size = lineBreak == 0 ? put(from[at], to, size) : putEscape(lineBreak, to, size);
+            at += lineBreak == 0 ? 1 : lineBreak == 0x85 ? 2 : 3;
+        }
+        return size;
+    }
+
+    /** The character that starts here in well-formed UTF-8, if JSON allows it but readers of lines end one at it. Else 0. */
+    private static char lineBreak(byte[] from, int at) {
+        if (from[at] == (byte) 0xC2 && from[at + 1] == (byte) 0x85) {
+            return 0x85;
+        }
+        boolean separator = from[at] == (byte) 0xE2 && from[at + 1] == (byte) 0x80 && (from[at + 2] & 0xFE) == 0xA8;
+        return separator ? (char) (0x2028 + (from[at + 2] & 1)) : 0;
     }
 }
