@@ -84,7 +84,7 @@ Spanish yes and no, streets' directions and English regions were refused as side
 A wrong guess: any name with `lat` before `datum` seemed safe to take for a system's, but that is also the German `Installationsdatum`. `flat_ref` was likewise taken for `lat_ref`.
 
 Reporting every other list of objects was considered, and would refuse the links, facets and warnings of ordinary replies. So a list with neither an id-like name nor
-numbers still passes. So do a side in an unknown language under an unrelated name, an unlisted datum under such a name, and a row that is cut short in the middle of a file.
+numbers passed, [until 0.6.0](bugs/import-leaves-out-a-second-list.md). These still do: a side in an unknown language under an unrelated name, an unlisted datum under such a name, and a row that is cut short in the middle of a file.
 
 A profile put the cost of unused cells in patterns, and in names that were simplified again for every row. What a name tells is now remembered, and a cell's first
 characters decide whether a pattern is tried. CPU seconds of `--dry-run` on a million rows, three alternating runs each on three cores of a busy machine:

@@ -103,6 +103,12 @@ final class ImportCommand extends ClientCommand implements Report {
     private boolean shortRows;
 
     @Option(
+            names = "--decimal-mark",
+            paramLabel = "MARK",
+            description = "A point or a comma, as a table's fields and times to live have it.")
+    private String decimalMark = "";
+
+    @Option(
             names = "--verbatim",
             description =
                     "Keep the apostrophes that an export puts before formulas, and quoted lines that look like rows.")
@@ -212,9 +218,9 @@ final class ImportCommand extends ClientCommand implements Report {
     }
 
     private void load(InputStream in) throws IOException {
-        if (size() > 0 && !options().fieldColumns().isEmpty()) {
+        if (size() > 0) {
             try (InputStream again = Files.newInputStream(file)) {
-                ItemReader.requireFieldColumns(file.toString(), again, options());
+                ItemReader.requireNamedColumns(file.toString(), again, options());
             } catch (BadFileException e) {
                 throw new IllegalArgumentException(label() + ": " + e.getMessage(), e);
             }
@@ -331,7 +337,8 @@ final class ImportCommand extends ClientCommand implements Report {
                 restAsValue,
                 verbatim,
                 fieldColumns,
-                new Overrides(items, skipped, assumeWgs84, sideColumns, southPositive, westPositive, shortRows));
+                new Overrides(
+                        items, skipped, assumeWgs84, sideColumns, southPositive, westPositive, shortRows, decimalMark));
     }
 
     private boolean isInput() {

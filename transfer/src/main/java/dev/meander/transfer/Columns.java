@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which column holds which field. */
 final class Columns {
+    private static final int MAX_QUOTED = 30;
     private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
     private static final CharMatcher LETTERS_AND_DIGITS =
             CharMatcher.forPredicate(Character::isLetterOrDigit).precomputed();
@@ -224,10 +225,12 @@ final class Columns {
     }
 
     /** Throws unless there is a column for this option. */
-    void require(String option, String wanted) {
-        if (place(wanted) == null) {
+    Place require(String option, String wanted) {
+        Place place = place(wanted);
+        if (place == null) {
             throw new BadFileException("there is no " + Overrides.option(option, wanted) + " among " + quote(names));
         }
+        return place;
     }
 
     /** Throws if the row has two different ids. */
@@ -272,6 +275,12 @@ final class Columns {
         return positions.containsKey(field);
     }
 
+    /** Whether the field is read from a path within a cell. */
+    boolean hasPath(Field field) {
+        Place place = positions.get(field);
+        return place != null && !place.path.isEmpty();
+    }
+
     /** Empty if there is no such column, or the row ends before it. */
     String get(Field field, List<String> cells) {
         Place place = positions.get(field);
@@ -305,7 +314,8 @@ final class Columns {
     }
 
     static String quote(List<String> texts) {
-        return texts.stream().limit(30).map(Columns::quote).collect(Collectors.joining(", "));
+        return texts.stream().limit(MAX_QUOTED).map(Columns::quote).collect(Collectors.joining(", "))
+                + (texts.size() > MAX_QUOTED ? " and " + (texts.size() - MAX_QUOTED) + " more" : "");
     }
 
     /** Every place that could be this field's. */

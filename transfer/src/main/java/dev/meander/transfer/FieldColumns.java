@@ -1,18 +1,14 @@
 package dev.meander.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +23,13 @@ final class FieldColumns {
     /** A cell that is no number, though it reads as one: a telephone number, or a code such as 12E3. */
     private static final Pattern CODE = Pattern.compile("\\+.*|\\d++[eE]\\d++");
 
-    /** In a table with decimal points, this may be a number of either kind, or a list. */
-    private static final Pattern SEPARATED =
-            Pattern.compile("-?(?:\\d++,\\d++|[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d++)?)");
-
-    private static final Pattern WITH_DECIMAL_COMMA =
-            Pattern.compile("-?(?:0|[1-9]\\d{0,2}(?:[.\\h]\\d{3})++|[1-9]\\d*+)(?:,\\d++)?");
-
     /** @param name empty to go by the column's */
     private record Wanted(String name, String column) {}
 
-    private final Consumer<String> notes;
     private final List<Wanted> wanted;
-    private final Set<String> unseen = new LinkedHashSet<>();
-
-    /** Whether a position has had a decimal comma, which tells how the table writes its other numbers. */
-    private boolean decimalCommas;
 
     /** @param options each a column, or {@code NAME=COLUMN} */
-    FieldColumns(List<String> options, Consumer<String> notes) {
-        this.notes = notes;
+    FieldColumns(List<String> options) {
         wanted = options.stream()
                 .map(option -> {
                     Matcher renamed = RENAMED.matcher(option);
@@ -54,7 +37,11 @@ final class FieldColumns {
                 })
                 .distinct()
                 .toList();
-        wanted.forEach(field -> unseen.add(field.column));
+    }
+
+    /** As the options spell them. */
+    List<String> columns() {
+        return wanted.stream().map(Wanted::column).toList();
     }
 
     /** Whether a field is made of the whole of this column. */
@@ -68,26 +55,8 @@ final class FieldColumns {
         return false;
     }
 
-    /** Whether no row has had one of the columns yet. A JSON object need not have them all. */
-    boolean isWaiting() {
-        return !unseen.isEmpty();
-    }
-
-    /** Throws unless some row had each column. */
-    void requireSeen() {
-        for (String column : unseen) {
-            throw new BadFileException("no row has " + Overrides.option("--field-column", column));
-        }
-    }
-
-    /** Throws unless a table has each column. */
-    void requireAmong(Columns columns) {
-        wanted.forEach(field -> columns.require("--field-column", field.column));
-        // Rows may all end before it.
-        unseen.removeIf(column -> requireNonNull(columns.place(column)).path().isEmpty());
-    }
-
-    Map<String, Object> of(Columns columns, List<String> cells, Position position) {
+    /** @param plainNumber see {@link TableNumbers#plain} */
+    Map<String, Object> of(Columns columns, List<String> cells, UnaryOperator<String> plainNumber) {
         JsonValue object = columns.value(Field.FIELDS, cells);
         boolean none = object == null || (object.isScalar() && object.text().isBlank());
         if (none && wanted.isEmpty()) {
@@ -102,13 +71,11 @@ final class FieldColumns {
             }
             parsed.children().forEach(member -> put(fields, member.name, ofJson(member.name, member)));
         }
-        decimalCommas |= position.lat().contains(",") || position.lon().contains(",");
         Map<String, Object> added = new TreeMap<>();
         for (Wanted field : wanted) {
             Columns.Place place = columns.place(field.column);
             JsonValue value = place == null ? null : place.value(cells);
             if (place != null && value != null) {
-                unseen.remove(field.column);
                 String name =
                         field.name.isEmpty() ? nameOf(field.column, columns.names.get(place.column())) : field.name;
                 if (added.containsKey(name)) {
@@ -117,7 +84,7 @@ final class FieldColumns {
                             + Overrides.option("--field-column", "other=" + field.column));
                 }
                 boolean typed = cells instanceof JsonRecord || !place.path().isEmpty();
-                put(added, name, typed ? ofJson(name, value) : ofCell(value.text()));
+                put(added, name, typed ? ofJson(name, value) : ofCell(plainNumber.apply(value.text())));
             }
         }
         fields.putAll(added);
@@ -148,14 +115,8 @@ final class FieldColumns {
     }
 
     /** A cell stays a text unless a number keeps all that it says. */
-    private @Nullable Object ofCell(String cell) {
+    private static @Nullable Object ofCell(String cell) {
         try {
-            if (decimalCommas && WITH_DECIMAL_COMMA.matcher(cell).matches()) {
-                return FieldValues.number(cell.replaceAll("[.\\h]", "").replace(',', '.'));
-            } else if (SEPARATED.matcher(cell).matches()) {
-                notes.accept(
-                        "a cell such as " + Columns.quote(cell) + " makes a text field; a number has no comma here");
-            }
             return cell.isEmpty() ? null : CODE.matcher(cell).matches() ? cell : FieldValues.guess(cell);
         } catch (IllegalArgumentException tooManyDigits) {
             return cell;

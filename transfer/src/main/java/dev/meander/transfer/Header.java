@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -42,15 +43,21 @@ record Header(char separator, long line, List<String> names, boolean present) {
     /** @param start the first part of the file */
     static Header find(String start, Map<Field, String> chosen) {
         List<Split> splits = Stream.of(',', ';', '\t', '|')
-                .map(separator -> new Split(separator, firstRows(start, separator)))
+                .map(separator -> new Split(separator, firstRows(start, separator, MAX_TITLE_ROWS)))
                 .toList();
         int id = numberOf(Field.ID, chosen);
         int lat = numberOf(Field.LAT, chosen);
         int lon = numberOf(Field.LON, chosen);
         if (id >= 0 && lat >= 0 && lon >= 0) {
-            return byNumber(splits, id, lat, lon).orElseGet(() -> byName(splits, chosen));
+            return byNumber(splits, id, lat, lon).orElseGet(() -> {
+                refuseSpaces(start, splits);
+                return byName(splits, chosen);
+            });
         }
         Header named = byName(splits, chosen);
+        if (Columns.score(named.names, chosen) < 3) {
+            refuseSpaces(start, splits);
+        }
         if (Columns.score(named.names, chosen) == 3
                 || chosen.keySet().stream().anyMatch(field -> field != Field.LAYER)) {
             return named;
@@ -125,18 +132,35 @@ record Header(char separator, long line, List<String> names, boolean present) {
                 && !cells.get(lat).strip().equalsIgnoreCase(cells.get(lon).strip());
     }
 
+    private static boolean hasTwoNumbers(List<String> cells) {
+        return cells.stream().filter(Coordinate::isNumber).count() >= 2;
+    }
+
+    /** For a table in which no header is found. Throws if only spaces would cut a position out of its rows. */
+    private static void refuseSpaces(String start, List<Split> splits) {
+        Splitter words = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+        if (splits.stream()
+                        .allMatch(split -> split.where(cells ->
+                                        hasTwoNumbers(cells) || cells.stream().anyMatch(Position::isSpelled))
+                                .findAny()
+                                .isEmpty())
+                && start.lines().limit(MAX_TITLE_ROWS).map(words::splitToList).anyMatch(Header::hasTwoNumbers)) {
+            throw new BadFileException(
+                    "the cells seem to be separated by spaces, which a cell may hold too; separate them with"
+                            + " commas, semicolons, tabs or bars");
+        }
+    }
+
     private static boolean isNumber(List<String> cells, int column) {
         return column < cells.size() && Coordinate.isNumber(cells.get(column));
     }
 
-    private static List<TableRecord> firstRows(String start, char separator) {
+    static List<TableRecord> firstRows(String start, char separator, int most) {
         List<TableRecord> rows = new ArrayList<>();
-        Predicate<List<String>> twoNumbers =
-                cells -> cells.stream().filter(Coordinate::isNumber).count() >= 2;
-        Iterator<TableRecord> reader =
-                TableRecord.read(new StringReader(start), separator, true, twoNumbers, twoNumbers);
+        Iterator<TableRecord> reader = TableRecord.read(
+                new StringReader(start), separator, true, Header::hasTwoNumbers, Header::hasTwoNumbers);
         try {
-            while (rows.size() < MAX_TITLE_ROWS && reader.hasNext()) {
+            while (rows.size() < most && reader.hasNext()) {
                 rows.add(reader.next());
             }
             return rows;

@@ -22,10 +22,10 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
         }
         List<JsonValue> placed = new ArrayList<>(2);
         for (JsonValue child : value.children()) {
-            if (!child.isScalar()
-                    && placed.size() < 2
+            if (placed.size() < 2
+                    && (value.isArray() || !child.isScalar())
                     && !Likeness.BOUNDS.contains(Columns.plain(child.name))
-                    && likeness.mayHavePositionNear(new JsonRecord(child), lat, lon)) {
+                    && mayHavePosition(child.isScalar() ? child.parsed() : child)) {
                 placed.add(child);
             }
         }
@@ -50,6 +50,12 @@ record InnerItems(Likeness likeness, Overrides overrides, double lat, double lon
             }
         }
         return inner;
+    }
+
+    private boolean mayHavePosition(JsonValue value) {
+        return value.isScalar()
+                ? Position.isSpelled(value.text())
+                : likeness.mayHavePositionNear(new JsonRecord(value), lat, lon);
     }
 
     /** Anything beside its coordinates could be one. */

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import static dev.meander.transfer.Overrides.join;
 import static dev.meander.transfer.Overrides.option;
 
+import com.google.common.base.Splitter;
 import dev.meander.transfer.Omissions.Kind;
 import dev.meander.transfer.Omissions.Omission;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * Finds the items in JSON values. A list with an element that has a position is a list of items, at any depth, and each
  * of its elements is a row. All else is left out, and is reported as bad if it could be an item: if it may have a
- * position, or is listed and may have an id. Paths are as {@link Overrides} defines them.
+ * position, or is one of a list of records that is not known to be about the reply. Paths are as {@link Overrides} defines them.
  */
 final class ItemFinder implements JsonReader.Items {
     /** The paths of lists of items, even if none has a position. */
@@ -42,6 +43,24 @@ final class ItemFinder implements JsonReader.Items {
             "meta",
             "metadata");
 
+    /** The plain names of what describes a reply. A list within one is reported only for its ids or positions. */
+    private static final Set<String> DESCRIPTIONS = Set.of(
+            "meta",
+            "metadata",
+            "links",
+            "paging",
+            "pagination",
+            "facets",
+            "facetgroups",
+            "aggregations",
+            "sort",
+            "filters",
+            "params",
+            "parameters",
+            "warnings",
+            "licenses",
+            "attributions");
+
     private static final int MAX_CORNERS = 5;
     private static final int MAX_REMEMBERED = 10_000;
 
@@ -61,6 +80,9 @@ final class ItemFinder implements JsonReader.Items {
 
     /** How many lists of items have been met. */
     private long lists;
+
+    /** How many values {@code --skip} has passed over. */
+    private long skips;
 
     ItemFinder(Rows rows) {
         this.rows = rows;
@@ -105,7 +127,8 @@ final class ItemFinder implements JsonReader.Items {
             items.checkCrs(value, "");
             search(value, "", false, omitted);
             if (lists != before
-                    || (omitted.count() > omitted.count(Kind.CENTER) && !likeness.mayHavePosition(record))) {
+                    || (omitted.count() > omitted.count(Kind.CENTER) + omitted.count(Kind.LISTED)
+                            && !likeness.mayHavePosition(record))) {
                 report(omitted);
                 return;
             }
@@ -116,9 +139,12 @@ final class ItemFinder implements JsonReader.Items {
     /** Reads the lists of items in the value, and adds what else could be an item to the omissions. */
     private void search(JsonValue value, String path, boolean listed, Omissions into) {
         if (overrides.skips(path)) {
+            skips++;
             return;
         }
         long before = lists;
+        long skipsBefore = skips;
+        long records = listed && value.isObject() ? 0 : records(value);
         Omissions omitted = new Omissions();
         if (value.isScalar()) {
             if (Position.isSpelled(value.text())) {
@@ -139,6 +165,12 @@ final class ItemFinder implements JsonReader.Items {
         }
         if (lists != before) {
             report(omitted);
+        } else if (records > 0
+                && omitted.count() == omitted.count(Kind.LISTED)
+                && skips == skipsBefore
+                && !holdsItems(path)
+                && !isDescription(path)) {
+            into.add(new Omission(value.line, path, records, Kind.LISTED, "no id or position is found there"));
         } else if (omitted.count() > 0) {
             String name = omitted.count(Kind.NAMED) > 0 ? "" : Columns.plain(value.name);
             if (Likeness.BOUNDS.contains(name) && omitted.count() <= MAX_CORNERS) {
@@ -150,6 +182,31 @@ final class ItemFinder implements JsonReader.Items {
             }
             into.addAll(omitted);
         }
+    }
+
+    /** How many records it lists, as far as it is in memory. An object lists them under keys, if all have the same members. */
+    private static long records(JsonValue value) {
+        List<JsonValue> records = value.children().stream()
+                .filter(child -> !child.unwrapped().children().isEmpty())
+                .toList();
+        boolean keyed = value.isObject()
+                && records.size() > 1
+                && records.size() == value.children().size()
+                && records.stream().allMatch(JsonValue::isObject)
+                && records.stream()
+                                .map(record -> new JsonRecord(record).names)
+                                .distinct()
+                                .count()
+                        == 1;
+        return value.isArray() || keyed ? records.size() : 0;
+    }
+
+    private static boolean isDescription(String path) {
+        return Splitter.on('.')
+                .splitToStream(path)
+                .anyMatch(name -> Likeness.SCHEMAS.contains(name)
+                        || Likeness.BOUNDS.contains(Columns.plain(name))
+                        || DESCRIPTIONS.contains(Columns.plain(name)));
     }
 
     private void searchObject(JsonValue object, String path, boolean listed, Omissions omitted) {
@@ -180,7 +237,9 @@ final class ItemFinder implements JsonReader.Items {
             omitted.clear();
             omitted.add(new Omission(object.line, path, 1, named ? Kind.NAMED : Kind.NAMELESS, items.whyNot(record)));
         } else if (omitted.all().stream()
-                        .filter(inner -> inner.count() == 1 && inner.path().indexOf('.', path.length() + 1) < 0)
+                        .filter(inner -> inner.count() == 1
+                                && inner.kind() != Kind.LISTED
+                                && inner.path().indexOf('.', path.length() + 1) < 0)
                         .count()
                 > 1) {
             // Its members are things under their ids.

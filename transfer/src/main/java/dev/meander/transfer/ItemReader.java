@@ -20,7 +20,7 @@ import org.apache.commons.io.input.ProxyInputStream;
 
 /** Reads the items of a file in any format, as a stream. */
 public final class ItemReader {
-    private static final int START_CHARS = 1 << 16;
+    static final int START_CHARS = 1 << 16;
 
     private static final String CONVERT = "; convert it first, as with ogr2ogr -t_srs EPSG:4326 items.geojsonl FILE";
 
@@ -61,11 +61,11 @@ public final class ItemReader {
     }
 
     /**
-     * Reads until each {@code --field-column} has been met, which in JSON may take the whole file.
+     * Reads until each column and path that an option names has been met, which in JSON may take the whole file.
      *
      * @throws BadFileException only if one is in no row. Other faults are left for the import to report.
      */
-    public static void requireFieldColumns(String name, InputStream bytes, ReadOptions options) {
+    public static void requireNamedColumns(String name, InputStream bytes, ReadOptions options) {
         Rows rows = new Rows(options, Report.NOBODY, _ -> {});
         try {
             read(
@@ -73,7 +73,7 @@ public final class ItemReader {
                     new ProxyInputStream(bytes) {
                         @Override
                         protected void beforeRead(int count) throws IOException {
-                            if (!rows.fieldColumns.isWaiting()) {
+                            if (!rows.named.isWaiting()) {
                                 throw new IOException("all have been met");
                             }
                         }
@@ -83,7 +83,7 @@ public final class ItemReader {
         } catch (BadFileException | IOException stopped) {
             return;
         }
-        rows.requireFieldColumns();
+        rows.requireNamedColumns();
     }
 
     private static void read(String name, InputStream bytes, Report report, Rows rows) throws IOException {

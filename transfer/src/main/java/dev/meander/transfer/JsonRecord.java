@@ -18,6 +18,9 @@ final class JsonRecord extends AbstractList<String> {
     final List<String> names = new ArrayList<>();
     final List<JsonValue> values = new ArrayList<>();
 
+    /** The names of its own members that have given way to a property with another value. */
+    final List<String> replaced = new ArrayList<>(0);
+
     /** Whether it has a geometry, which may be null. */
     final boolean hasGeometry;
 
@@ -52,7 +55,9 @@ final class JsonRecord extends AbstractList<String> {
         for (JsonValue member : members) {
             if (member.name.equals(propertiesName) && (member.isObject() || member.isNull())) {
                 properties = member.children();
-            } else if (!geometry || !(member.name.equals("type") || member.name.equals("bbox"))) {
+            } else if (!geometry
+                    || !((member.name.equals("type") && member.text().equalsIgnoreCase("Feature"))
+                            || member.name.equals("bbox"))) {
                 put(numbered ? Integer.toString(names.size() + 1) : member.name, member);
             }
         }
@@ -62,6 +67,9 @@ final class JsonRecord extends AbstractList<String> {
                 put(property.name, property);
             } else if (!property.text().isEmpty()) {
                 if ((geometry || feature || get(own).isEmpty()) && !property.name.equals(GEOMETRY)) {
+                    if (!get(own).isEmpty() && !get(own).equals(property.text())) {
+                        replaced.add(property.name);
+                    }
                     values.set(own, property);
                 } else {
                     put(propertiesName + "." + property.name, property);

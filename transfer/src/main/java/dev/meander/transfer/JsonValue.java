@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import dev.meander.protocol.FieldValues;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,9 +191,11 @@ final class JsonValue {
     /** As a table's cell would hold it. Null is empty. */
     String text() {
         JsonValue plain = unwrapped();
-        if (plain.isScalar()) {
-            return plain.scalar;
-        }
+        return plain.isScalar() ? plain.scalar : json();
+    }
+
+    /** As strict JSON, in which an infinity can only be a text. */
+    String json() {
         StringWriter text = new StringWriter();
         try (JsonGenerator json = JSON.createGenerator(text)) {
             write(json);
@@ -214,7 +217,13 @@ final class JsonValue {
             }
             case VALUE_STRING -> json.writeString(scalar);
             case VALUE_NULL -> json.writeNull();
-            default -> json.writeRawValue(scalar);
+            default -> {
+                if (isBoolean() || FieldValues.isNumber(scalar)) {
+                    json.writeRawValue(scalar);
+                } else {
+                    json.writeString(scalar);
+                }
+            }
         }
     }
 

@@ -11,6 +11,8 @@ final class Omissions {
 
     /** How much something looks like an item, from least to most. */
     enum Kind {
+        /** One of a list of records, with nothing like an id or a position. */
+        LISTED,
         /** One position under a name such as {@code center}. That is no item, unless it turns out to be one of many. */
         CENTER,
         NAMELESS,

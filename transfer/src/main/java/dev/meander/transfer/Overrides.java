@@ -1,5 +1,7 @@
 package dev.meander.transfer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  * @param southPositive whether latitudes count towards the south
  * @param westPositive whether longitudes count towards the west
  * @param shortRows whether a row that ends early lacks nothing but its last cells
+ * @param decimalMark of a table's fields and times to live: a point, a comma, or empty to go by its cells
  */
 public record Overrides(
         List<String> items,
@@ -24,8 +27,13 @@ public record Overrides(
         List<String> sideColumns,
         boolean southPositive,
         boolean westPositive,
-        boolean shortRows) {
-    public static final Overrides NONE = new Overrides(List.of(), List.of(), false, List.of(), false, false, false);
+        boolean shortRows,
+        String decimalMark) {
+    public static final Overrides NONE = new Overrides(List.of(), List.of(), false, List.of(), false, false, false, "");
+
+    public Overrides {
+        checkArgument(List.of("", ".", ",").contains(decimalMark), "--decimal-mark is . or , and not %s", decimalMark);
+    }
 
     static String join(String path, String name) {
         return path.isEmpty() || name.isEmpty() ? path + name : path + "." + name;

@@ -8,13 +8,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** A position as a file spells it. */
-record Position(String lat, String lon) {
+/**
+ * A position as a file spells it.
+ *
+ * @param rest says what else its cell holds; empty if nothing
+ */
+record Position(String lat, String lon, String rest) {
+    private static final String HEIGHT = "its height or measure";
     private static final String NUMBER = "([-+.\\deE]++)";
     /** Well-known text, which has the longitude first and may have a height and a measure after the latitude. */
     private static final Pattern WKT = Pattern.compile("(?i)(?:SRID=4326;)?(?:MULTI)?POINT\\s*+Z?M?\\s*+\\(++\\s*+"
-            + NUMBER + "\\s++" + NUMBER + "(?:\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
+            + NUMBER + "\\s++" + NUMBER + "(\\s++[-+.\\deE]++){0,2}\\s*+\\)++");
 
     private static final Pattern ANY_WKT = Pattern.compile("(?i)(?:SRID=\\d++;)?(?:MULTI)?POINT[ ZM]*+\\(");
 
@@ -35,6 +41,10 @@ record Position(String lat, String lon) {
     private static final Pattern PAIR =
             Pattern.compile("[(\\[]?\\s*+" + NUMBER + "[,;\\s]++" + NUMBER + "\\s*+[)\\]]?");
 
+    Position(String lat, String lon) {
+        this(lat, lon, "");
+    }
+
     /**
      * Reads a cell that holds both coordinates.
      *
@@ -47,7 +57,7 @@ record Position(String lat, String lon) {
         String text = cell.text().strip();
         Matcher point = WKT.matcher(text);
         if (point.matches()) {
-            return new Position(point.group(2), point.group(1));
+            return new Position(point.group(2), point.group(1), point.group(3) == null ? "" : HEIGHT);
         }
         Matcher binary = WKB.matcher(text);
         if (binary.matches()) {
@@ -106,7 +116,7 @@ record Position(String lat, String lon) {
             throw notAPoint(hex);
         }
         String lon = Double.toString(bytes.getDouble());
-        return new Position(Double.toString(bytes.getDouble()), lon);
+        return new Position(Double.toString(bytes.getDouble()), lon, bytes.hasRemaining() ? HEIGHT : "");
     }
 
     /** A GeoJSON geometry, an object with a latitude and a longitude, or one with a position. */
@@ -134,7 +144,9 @@ record Position(String lat, String lon) {
                 throw new IllegalArgumentException("the Point needs a longitude and a latitude");
             }
             return new Position(
-                    point.children().get(1).text(), point.children().getFirst().text());
+                    point.children().get(1).text(),
+                    point.children().getFirst().text(),
+                    point.children().size() > 2 ? HEIGHT : "");
         }
         JsonRecord record = new JsonRecord(object);
         if (Columns.coordinates(record.names, Map.of()) < 2) {
@@ -145,7 +157,14 @@ record Position(String lat, String lon) {
             throw new IllegalArgumentException(columns.doubt);
         }
         JsonValue inner = columns.value(Field.POSITION, record);
-        return inner != null ? of(column + "." + columns.name(Field.POSITION), inner) : columns.position(record);
+        Position position =
+                inner != null ? of(column + "." + columns.name(Field.POSITION), inner) : columns.position(record);
+        String others = Columns.quote(
+                IntStream.of(columns.rest).mapToObj(record.names::get).toList());
+        return new Position(
+                position.lat,
+                position.lon,
+                others + (others.isEmpty() || position.rest.isEmpty() ? "" : ", ") + position.rest);
     }
 
     private static IllegalArgumentException notAPoint(String text) {

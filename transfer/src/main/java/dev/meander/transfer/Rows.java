@@ -21,9 +21,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Turns the cells of any format into items, and accounts for every row that it cannot. */
 final class Rows {
@@ -35,6 +38,9 @@ final class Rows {
     /** A file that starts with this many bad rows is being read the wrong way. */
     private static final int MAX_BAD_AT_START = 1000;
 
+    /** A row is good without these. */
+    private static final List<Field> OPTIONAL = List.of(Field.LAYER, Field.VALUE, Field.FIELDS, Field.TTL);
+
     private static final int MAX_NOTES = 20;
     private static final int MAX_HELD_ROWS = 1000;
     private static final int MAX_HELD_BYTES = 16 << 20;
@@ -43,8 +49,10 @@ final class Rows {
     /** The options' columns. A layer that is given rules out a layer column that is not asked for. */
     final Map<Field, String> chosen = new EnumMap<>(Field.class);
 
-    final FieldColumns fieldColumns;
+    final NamedColumns named = new NamedColumns();
 
+    private final FieldColumns fieldColumns;
+    private final Set<String> leftOut = new HashSet<>();
     private final Overrides overrides;
     private final Crs crs = new Crs();
     private final Sides sides = new Sides();
@@ -53,6 +61,7 @@ final class Rows {
     private final Consumer<Row> sink;
     private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
+    private UnaryOperator<String> plainNumber = UnaryOperator.identity();
     private long heldBytes;
     private long reports;
     private long good;
@@ -61,7 +70,7 @@ final class Rows {
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
         overrides = options.overrides();
-        fieldColumns = new FieldColumns(options.fieldColumns(), text -> note("separators", "", () -> text));
+        fieldColumns = new FieldColumns(options.fieldColumns());
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
@@ -72,6 +81,13 @@ final class Rows {
             // Some portals put all of a record under that name.
             chosen.putIfAbsent(Field.FIELDS, "");
         }
+        for (Field field : OPTIONAL) {
+            if (!chosen.getOrDefault(field, "").isEmpty()) {
+                named.add(field.flag(), requireNonNull(chosen.get(field)));
+            }
+        }
+        fieldColumns.columns().forEach(column -> named.add("--field-column", column));
+        overrides.sideColumns().forEach(column -> named.add("--side-column", column));
     }
 
     long bad() {
@@ -80,9 +96,22 @@ final class Rows {
 
     /** Throws unless a table has the columns that the options name, under headings that leave no doubt. */
     void checkHeader(Columns columns) {
-        fieldColumns.requireAmong(columns);
-        overrides.sideColumns().forEach(name -> columns.require("--side-column", name));
+        named.requireAmong(columns);
         checkHeadings(columns);
+    }
+
+    /** From now on fields and times to live are read as this table writes its numbers. */
+    TableNumbers numbersOf(Columns columns, char separator) {
+        List<Integer> used = Stream.concat(
+                        fieldColumns.columns().stream().map(column -> columns.require("--field-column", column)),
+                        Columns.find(Field.TTL, columns.names, chosen).stream())
+                .filter(place -> place.path().isEmpty())
+                .map(Columns.Place::column)
+                .toList();
+        TableNumbers numbers = new TableNumbers(
+                columns, separator, overrides.decimalMark(), used, text -> note("separators", "", () -> text));
+        plainNumber = numbers::plain;
+        return numbers;
     }
 
     private void checkHeadings(Columns columns) {
@@ -115,6 +144,7 @@ final class Rows {
             checkHeadings(columns);
             noteLeftOut(columns);
         }
+        named.see(columns, cells);
         Row row;
         try {
             row = parse(line, columns, cells, guarded && !options.verbatim());
@@ -163,7 +193,7 @@ final class Rows {
         good++;
         held.add(row);
         heldBytes += row.bytes();
-        boolean waits = sides.isInDoubt() || (good <= MAX_HELD_ROWS && fieldColumns.isWaiting());
+        boolean waits = sides.isInDoubt() || (good <= MAX_HELD_ROWS && named.isWaiting());
         if (!waits || held.size() == MAX_HELD_ROWS || heldBytes > MAX_HELD_BYTES) {
             release();
         }
@@ -178,13 +208,13 @@ final class Rows {
 
     /** After the last row. */
     void finish() {
-        requireFieldColumns();
+        requireNamedColumns();
         release();
     }
 
-    void requireFieldColumns() {
+    void requireNamedColumns() {
         if (good > 0) {
-            fieldColumns.requireSeen();
+            named.requireSeen();
         }
     }
 
@@ -209,7 +239,7 @@ final class Rows {
     void note(String topic, Object kind, Supplier<String> text) {
         Set<Object> noted = notedByTopic.computeIfAbsent(topic, _ -> new HashSet<>());
         if (noted.size() < MAX_NOTES && noted.add(kind)) {
-            report.note(text.get());
+            report.note(text.get() + (noted.size() == MAX_NOTES ? ". Further notes of this kind are not shown" : ""));
         }
     }
 
@@ -228,10 +258,14 @@ final class Rows {
                 .mapToObj(columns.names::get)
                 .filter(name -> !name.isBlank())
                 .toList();
-        if (!rest.isEmpty() && !options.restAsValue()) {
+        List<String> fresh =
+                rest.stream().filter(name -> !leftOut.contains(name)).toList();
+        if (!fresh.isEmpty() && !options.restAsValue() && leftOut.size() < MAX_NOTES * JsonRecord.MAX_MEMBERS) {
+            leftOut.addAll(fresh);
             note(
-                    rest,
-                    () -> "left out: " + Columns.quote(rest)
+                    "left out",
+                    fresh,
+                    () -> "left out: " + Columns.quote(fresh)
                             + "; keep one with --value-column or --field-column, or all with --rest-as-value");
         }
         if (!options.columns().containsKey(Field.LAYER) && rest.stream().anyMatch("layer"::equalsIgnoreCase)) {
@@ -240,6 +274,37 @@ final class Rows {
                     "",
                     () -> "every row goes in the layer " + Columns.quote(String.valueOf(options.layer()))
                             + "; --layer-column layer keeps the layers that the file names");
+        }
+    }
+
+    /** What is not kept of the columns that are used, and where an option's path finds nothing. */
+    private void noteGaps(long line, Columns columns, List<String> cells, Position position) {
+        if (!position.rest().isEmpty()) {
+            note(
+                    "position",
+                    position.rest(),
+                    () -> "line " + line + ": only the latitude and the longitude of "
+                            + Columns.quote(columns.name(Field.POSITION)) + " make the position, without "
+                            + position.rest());
+        }
+        if (cells instanceof JsonRecord record) {
+            for (String name : record.replaced) {
+                note(
+                        "replaced",
+                        name,
+                        () -> "line " + line + ": the feature's own " + Columns.quote(name)
+                                + " is left out for its property of that name");
+            }
+        }
+        for (Field field : OPTIONAL) {
+            if (columns.hasPath(field) && columns.value(field, cells) == null) {
+                note(
+                        "paths",
+                        field,
+                        () -> "line " + line + " has nothing at "
+                                + Overrides.option(field.flag(), requireNonNull(chosen.get(field)))
+                                + "; that counts as an empty cell");
+            }
         }
     }
 
@@ -257,8 +322,10 @@ final class Rows {
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        Map<String, Object> fields = fieldColumns.of(columns, cells, position);
-        Duration ttl = ttl(columns.get(Field.TTL, cells));
+        Map<String, Object> fields = fieldColumns.of(columns, cells, plainNumber);
+        String seconds = columns.get(Field.TTL, cells);
+        Duration ttl = ttl(seconds.isEmpty() || columns.hasPath(Field.TTL) ? seconds : plainNumber.apply(seconds));
+        noteGaps(line, columns, cells, position);
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);
         return new Row(line, layer, id, lat, lon, value, fields, ttl, ttl == null ? put : put.ttl(ttl));
@@ -272,8 +339,7 @@ final class Rows {
             degrees = 0 - degrees;
         }
         for (String column : overrides.sideColumns()) {
-            columns.require("--side-column", column);
-            Columns.Place place = requireNonNull(columns.place(column));
+            Columns.Place place = columns.require("--side-column", column);
             degrees = Sides.apply(field, degrees, place.name(columns.names), place.text(cells));
         }
         return degrees;
@@ -313,18 +379,17 @@ final class Rows {
             ObjectNode object = JsonNodeFactory.instance.objectNode();
             for (int column : columns.rest) {
                 String name = columns.names.get(column);
-                String cell = column < cells.size() ? cells.get(column) : "";
-                if (!name.isBlank() || !cell.isEmpty()) {
+                JsonValue cell =
+                        Objects.requireNonNullElse(new Columns.Place(column, "").value(cells), JsonValue.ofText(""));
+                if (!name.isBlank() || !cell.text().isEmpty()) {
                     putUnique(object, name, column, cell);
                 }
             }
-            if (!text.isEmpty() || !encoded.isEmpty()) {
-                Field field = encoded.isEmpty() ? Field.VALUE : Field.VALUE_BASE64;
-                putUnique(
-                        object,
-                        encoded.isEmpty() ? "value" : "value_base64",
-                        columns.indexOf(field),
-                        encoded.isEmpty() ? text : encoded);
+            for (Field field : List.of(Field.VALUE, Field.VALUE_BASE64)) {
+                JsonValue cell = columns.value(field, cells);
+                if (cell != null && (cells instanceof JsonRecord || !cell.text().isEmpty())) {
+                    putUnique(object, field.label(), columns.indexOf(field), cell);
+                }
             }
             return requireDecoded(object.toString()).getBytes(UTF_8);
         }
@@ -338,12 +403,12 @@ final class Rows {
     }
 
     /** A column without a name of its own gets its number, from 1. */
-    private static void putUnique(ObjectNode object, String name, int column, String cell) {
+    private static void putUnique(ObjectNode object, String name, int column, JsonValue cell) {
         String unique = name;
         while (unique.isBlank() || object.has(unique)) {
             unique = (unique + " (" + (column + 1) + ")").strip();
         }
-        object.put(unique, cell);
+        object.putRawValue(unique, new RawValue(cell.unwrapped().json()));
     }
 
     private boolean hasGuard(long line, String cell) {

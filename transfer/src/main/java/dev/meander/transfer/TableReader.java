@@ -38,6 +38,12 @@ final class TableReader {
         }
         boolean padded = header.isPadded(start);
         boolean spacedQuotes = padded || start.contains(header.separator() + " \"");
+        TableNumbers numbers = rows.numbersOf(columns, header.separator());
+        // Its last line may be cut.
+        String whole = start.length() < ItemReader.START_CHARS
+                ? start
+                : start.substring(0, Math.max(start.lastIndexOf('\n'), start.lastIndexOf('\r')) + 1);
+        Header.firstRows(whole, header.separator(), Integer.MAX_VALUE).forEach(row -> numbers.learn(row.cells()));
         Ending ending = new Ending(text);
         Iterator<TableRecord> records =
                 TableRecord.read(ending, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
@@ -72,6 +78,7 @@ final class TableReader {
                             "a quote opens here and closes on a later line, and those lines are rows by themselves;"
                                     + " double the quotes that are text, or give --verbatim if it is one cell");
                 } else if (fits(line, cells, columns, rows, () -> !records.hasNext() && ending.isMidLine())) {
+                    numbers.check(line, cells);
                     Row row = rows.toRow(
                             line,
                             columns,

@@ -377,8 +377,9 @@ class ExactImportTest {
 
     @Test
     void manyKeysBeforeAGroupDoNotHideIt() {
-        String keys =
-                IntStream.range(0, 3000).mapToObj(i -> "`k" + i + "`:{`id`:1}").collect(Collectors.joining(","));
+        String keys = IntStream.range(0, 3000)
+                .mapToObj(i -> "`k" + i + "`:{`id`:1,`m" + i % 2 + "`:0}")
+                .collect(Collectors.joining(","));
         String file = "{`index`:{" + keys + "},`r`:[%s{`stations`:[{`id`:`a`,`lat`:1,`lon`:2}]}]}";
         assertThat(read("a.json", file.formatted("{`stations`:[{`id`:`b`}]},")).bad)
                 .hasSize(1);

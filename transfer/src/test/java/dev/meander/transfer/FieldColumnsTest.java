@@ -120,11 +120,11 @@ class FieldColumnsTest {
         byte[] file =
                 "{\"id\":\"a\",\"lat\":1,\"lon\":2,\"f\":null}\n".repeat(50_000).getBytes(UTF_8);
         assertThatThrownBy(
-                        () -> ItemReader.requireFieldColumns("a.jsonl", new ByteArrayInputStream(file), wanting("g")))
+                        () -> ItemReader.requireNamedColumns("a.jsonl", new ByteArrayInputStream(file), wanting("g")))
                 .hasMessageContaining("--field-column \"g\"");
 
         ByteArrayInputStream bytes = new ByteArrayInputStream(file);
-        ItemReader.requireFieldColumns("a.jsonl", bytes, wanting("f"));
+        ItemReader.requireNamedColumns("a.jsonl", bytes, wanting("f"));
         assertThat(bytes.available()).isGreaterThan(file.length / 2);
     }
 

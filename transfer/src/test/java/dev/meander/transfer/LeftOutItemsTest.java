@@ -32,6 +32,12 @@ class LeftOutItemsTest {
             strings = {
                 "[{`id`:`b`,`street`:`Via Roma`}]",
                 "[{`stopId`:7}]",
+                "[{`name`:`b`,`street`:`Via Roma`}]",
+                "[{`name`:`b`,`plus_code`:`8FQFF57Q+MX`,`hours`:[{`day`:`Mon`}]}]",
+                "[{`from`:1700000000,`to`:1700000900}]",
+                "[[`b`,`Via Roma`]]",
+                "{`b`:{`street`:`Via Roma`},`c`:{`street`:`Via Dante`}}",
+                "{`north`:{`old`:[{`name`:`b`}]}}",
                 "[{`name`:`b`,`rechtswert`:391234.5,`hochwert`:5820123.25}]",
                 "[{`name`:`b`,`utm`:[391234,5820123]}]",
                 "[[`b`,391234,5820123]]",
@@ -107,6 +113,8 @@ class LeftOutItemsTest {
                 "[{`id`:`b`,`lat`:1,`lon`:2}]",
                 "[{`name`:`b`,`lat`:1,`lon`:2}]",
                 "{`b1`:{`lat`:1,`lon`:2}}",
+                "[`45.46,9.19`,`45.47,9.18`]",
+                "[`POINT (2 1)`,`POINT (4 3)`]",
                 "[{`id`:`b`,`easting`:391234.5,`northing`:5820123.5}]",
                 "[{`ref`:`b`,`location`:`POINT (2 1)`}]",
                 "[{`codice`:`b`,`nord`:45.46,`est`:9.19},{`codice`:`c`,`nord`:45.47,`est`:9.18}]",
@@ -142,7 +150,7 @@ class LeftOutItemsTest {
                 "{`@context`:[`https://example.org/context`,{`lat`:{`@id`:`geo:lat`},`id`:`@id`}],`@graph`:[" + ITEM
                         + "]}",
                 "{`areas`:[{`center`:{`lat`:1,`lon`:2},`stops`:[" + ITEM + "]},{`id`:`empty`,`stops`:[]}]}",
-                "{`meta`:{`total`:50000,`offset`:20000},`runs`:[{`from`:1700000000,`to`:1700000900}],`data`:[" + ITEM
+                "{`meta`:{`total`:50000,`offset`:20000,`runs`:[{`from`:1700000000,`to`:1700000900}]},`data`:[" + ITEM
                         + "]}",
                 "[{`page`:1,`stops`:[" + ITEM + "]}]",
                 "{`results`:[{`id`:`a`,`geometry`:{`location`:{`lat`:45.5,`lng`:9.2},`viewport`:{`northeast`:{`lat`:46,`lng`:10},`southwest`:{`lat`:45,`lng`:9}}}}]}",

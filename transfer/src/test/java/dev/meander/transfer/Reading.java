@@ -41,7 +41,7 @@ final class Reading implements Report {
                 UTF_8,
                 null,
                 columns,
-                false,
+                !given.removeAll("--rest-as-value").isEmpty(),
                 false,
                 given.removeAll("--field-column"),
                 new Overrides(
@@ -51,7 +51,8 @@ final class Reading implements Report {
                         given.removeAll("--side-column"),
                         !given.removeAll("--south-positive").isEmpty(),
                         !given.removeAll("--west-positive").isEmpty(),
-                        !given.removeAll("--short-rows").isEmpty()));
+                        !given.removeAll("--short-rows").isEmpty(),
+                        String.join("", given.removeAll("--decimal-mark"))));
         assertThat(given.keySet()).as("unknown options").isEmpty();
         return of(name, text.replace('`', '"').getBytes(UTF_8), parsed);
     }
