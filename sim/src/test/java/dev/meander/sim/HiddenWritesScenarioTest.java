@@ -11,7 +11,6 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,7 +66,8 @@ class HiddenWritesScenarioTest {
     private Machine partner;
     private Machine third;
     private boolean othersRestart;
-    private int version = Protocol.SINCE_0_5;
+    private final Map<String, String> settings =
+            new HashMap<>(Map.of("range.max-items", "100000", "repair.after-ms", "600000"));
     private int written = 1000;
 
     static LongStream seeds() {
@@ -118,7 +119,7 @@ class HiddenWritesScenarioTest {
         hide(List.of(partner), true, 300 * MILLIS);
         assertThat(saved).isNotEmpty();
         assertThat(stage.client.readNow(SEARCH).error())
-                .hasMessageContainingAll("serving without a third replica", "meander vouch " + restored);
+                .hasMessageContainingAll("waits for " + partner, "meander vouch " + restored);
     }
 
     @Test
@@ -250,10 +251,8 @@ class HiddenWritesScenarioTest {
      * The simulator cannot copy a process. So the recorder hears nothing after the cut, as its copy did not, and the network
      * sends the acknowledgements of the run that is undone.
      */
-    @ParameterizedTest
-    @ValueSource(ints = {2, Protocol.SINCE_0_5})
-    void theOnlyRecorderMayBeRestoredWithItsMemory(int version) {
-        this.version = version;
+    @Test
+    void theOnlyRecorderMayBeRestoredWithItsMemory() {
         beginOnOneSetOfServers(5);
         Machine recorder = outsider();
         long id = recorder.host().self().getId();
@@ -314,9 +313,8 @@ class HiddenWritesScenarioTest {
      * returns on those, or two zones do without any server that saw it to its end.
      */
     @ParameterizedTest
-    @CsvSource({"2, false", "2, true", Protocol.SINCE_0_5 + ", false", Protocol.SINCE_0_5 + ", true"})
-    void aPartingThatOnlyOldCopiesKnowOfConfirmsNothing(int version, boolean twoZones) {
-        this.version = version;
+    @ValueSource(booleans = {false, true})
+    void aPartingThatOnlyOldCopiesKnowOfConfirmsNothing(boolean twoZones) {
         beginOnOneSetOfServers(24);
         censor(message -> message.getControl().hasOrders());
         Runnable heal = cutOff(zoneOf(third));
@@ -353,29 +351,128 @@ class HiddenWritesScenarioTest {
         assertNoAnswerLacks(owed);
     }
 
+    /** To the third's zone, the copies look as if they had lost power with it. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9, 12, 24})
+    void aZoneThatWasCopiedAsAnotherLostPowerWaits(int servers) {
+        beginOnOneSetOfServers(servers);
+        zoneOf(third).forEach(machine -> machine.stop(true));
+        assertNoLossOn(copiesOf(zoneOf(restored)), () -> {});
+    }
+
+    /** The third's zone runs throughout, and to it the two others have died in turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12})
+    void soDoesOneThatWasCopiedAsAnotherWasCutOff(int servers) {
+        beginOnOneSetOfServers(servers);
+        Runnable rejoin = cutOff(zoneOf(partner));
+        world.runFor(5 * SECONDS);
+        Runnable heal = cutOff(zoneOf(third));
+        rejoin.run();
+        assertNoLossOn(copiesOf(zoneOf(restored)), heal);
+    }
+
+    /** That looks like zones that lost power one after another, and of which only the partner stays dead. */
+    @ParameterizedTest
+    @CsvSource({"6, 0", "6, 5", "9, 0", "9, 5", "12, 0", "12, 5"})
+    void oldCopiesInTwoZonesDoNotConfirmEachOther(int servers, long secondsApart) {
+        beginOnOneSetOfServers(servers);
+        zoneOf(third).forEach(machine -> machine.stop(true));
+        world.runFor(10 * SECONDS);
+        Runnable rejoin = cutOff(zoneOf(partner));
+        Map<Machine, DiskImage> copies = copiesOf(zoneOf(partner));
+        copies.remove(partner);
+        world.runFor(secondsApart * SECONDS);
+        copies.putAll(copiesOf(zoneOf(restored)));
+        rejoin.run();
+        assertNoLossOn(copies, () -> {});
+    }
+
+    /** Most of the peers lost power well before the copy was made. */
+    @ParameterizedTest
+    @CsvSource({"checkpoint.ms, 30000, 1400", "raft.tick-ms, 1000, 14000"})
+    void noSettingMakesAnOldSightingCurrent(String setting, String value, String leaseMillis) {
+        settings.putAll(Map.of(setting, value, "lease.ms", leaseMillis));
+        begin(1, 4, true);
+        third = stage.cluster.machines.get(0);
+        restored = stage.cluster.machines.get(1);
+        partner = stage.cluster.machines.get(2);
+        world.runFor(35 * SECONDS);
+        zoneOf(third).forEach(machine -> machine.stop(true));
+        world.runFor(6 * SECONDS);
+        Map<Machine, DiskImage> copies = copiesOf(List.of(restored));
+        world.runFor(30 * SECONDS);
+        assertNoLossOn(copies, () -> {});
+    }
+
+    /** Three servers join after the copy, make a quorum with the pair, and give up their replicas again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPairWhoseRecordersHaveComeAndGoneIsWaitedFor(boolean allSawItStop) {
+        beginOnOneSetOfServers(6);
+        censor(message -> message.getControl().hasOrders());
+        List<Machine> rest =
+                Stream.of(restored, partner, third).map(this::otherIn).toList();
+        Key otherGround = Stage.key(bike(0), new Point(-33.9, 151.2));
+        stage.place(Key.CONTROL, rest);
+        stage.split(Comparators.max(GROUND, otherGround));
+        stage.place(otherGround, rest);
+        List<Machine> early = allSawItStop ? List.of() : zoneOf(third);
+        early.forEach(machine -> machine.stop(true));
+        world.runFor(6 * SECONDS);
+        restored.stop(false);
+        DiskImage copy = restored.drive.image.copy();
+        world.runFor(6 * SECONDS);
+        early.forEach(Machine::start);
+        stage.cluster.startServers(3);
+        world.runFor(10 * SECONDS);
+        List<Machine> newcomers = stage.cluster.machines.subList(6, 9);
+        stage.place(otherGround, newcomers);
+        world.runFor(10 * SECONDS);
+
+        List<Machine> others = Stream.concat(rest.stream(), Stream.of(third)).toList();
+        others.forEach(machine -> machine.stop(true));
+        restored.start();
+        Vouches.giveIfAsked(stage.cluster, restored);
+        write(10 * SECONDS);
+        assertThat(saved).isNotEmpty();
+        setBack(copy, () -> others.forEach(Machine::start));
+        others.forEach(machine -> Vouches.giveIfAsked(stage.cluster, machine));
+        stage.place(otherGround, rest);
+        world.runFor(10 * SECONDS);
+        newcomers.forEach(machine -> machine.stop(true));
+        restored.start();
+        world.runFor(20 * SECONDS);
+
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
+    private static Map<Machine, DiskImage> copiesOf(List<Machine> machines) {
+        return new LinkedHashMap<>(Maps.toMap(machines, machine -> machine.drive.image.copy()));
+    }
+
+    /** Two zones save writes and die. The third's zone returns, and so do the servers that have copies, on those. */
+    private void assertNoLossOn(Map<Machine, DiskImage> copies, Runnable heal) {
+        write(10 * SECONDS);
+        List<String> owed = saved.stream().map(Name::id).toList();
+        assertThat(owed).isNotEmpty();
+        Stream.concat(zoneOf(restored).stream(), zoneOf(partner).stream()).forEach(machine -> machine.stop(true));
+        copies.forEach(Machine::restore);
+        stage.cluster.network.resetLinks(1);
+        heal.run();
+        zoneOf(third).stream().filter(machine -> !machine.up()).forEach(Machine::start);
+        copies.keySet().forEach(Machine::start);
+        world.runFor(40 * SECONDS);
+
+        assertNoAnswerLacks(owed);
+        assertThat(restored.host().confirmed()).isFalse();
+    }
+
     private void assertNoAnswerLacks(List<String> owed) {
         Result search = stage.client.readNow(SEARCH);
         if (search.error() == null) {
             assertThat(idsIn(search)).containsAll(owed);
         }
-    }
-
-    /** The disks are sound. The sample was late once, so the servers outside it have a report that is not renewed. */
-    @ParameterizedTest
-    @ValueSource(longs = {2, 7, 12})
-    void aLossOfPowerAfterALateReportNeedsNoOperator(long seconds) {
-        beginOnOneSetOfServers(24);
-        censor(message -> message.getControl().hasOrders() || message.getPeer().getPairReportHeard() != 0);
-        zoneOf(third).forEach(machine -> machine.stop(true));
-        write(4 * SECONDS);
-        censor(message -> message.getControl().hasOrders());
-        write(seconds * SECONDS);
-        List<Machine> rest = stage.cluster.running();
-        rest.forEach(machine -> machine.stop(true));
-        rest.stream().filter(machine -> machine != partner).forEach(Machine::start);
-        world.runFor(20 * SECONDS);
-
-        assertThat(restored.host().confirmed()).isTrue();
     }
 
     /** Four holders report no pairs. The fifth is on the copy's list, and gets its first replica after the two have died. */
@@ -689,14 +786,8 @@ class HiddenWritesScenarioTest {
     }
 
     private void begin(long seed, int servers, boolean followersRead) {
-        stage = Stage.atVersion(
-                version,
-                seed,
-                servers,
-                Map.of(
-                        "range.max-items", "100000",
-                        "repair.after-ms", "600000",
-                        "reads.followers", followersRead ? "1" : "0"));
+        settings.put("reads.followers", followersRead ? "1" : "0");
+        stage = new Stage(seed, servers, settings);
         world = stage.world;
         stage.put(bike(0), PLACE);
         stage.rest();

@@ -2,7 +2,6 @@ package dev.meander.server.range;
 
 import static dev.meander.server.base.Counters.Event.BAD_BLOCKS;
 import static dev.meander.server.base.Counters.Event.STALE_DISKS_SEEN;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -64,7 +63,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -231,7 +230,6 @@ public final class Replicas {
         }
         return name + " waits for " + namesOf(state.getAwaitedList())
                 + " to confirm that its disk is not an old copy"
-                + (rollback.waitsForAPartner() ? ", since they were serving without a third replica" : "")
                 + "; if that cannot be, "
                 + (state.getVouchable()
                         ? "and you know that it is not, run `meander vouch " + name + "`"
@@ -646,29 +644,24 @@ public final class Replicas {
         }
 
         @Override
-        public int clusterVersion() {
-            return services.version().current();
-        }
-
-        @Override
         public ClusterQuorum holders() {
             return membership.holders();
         }
 
         @Override
         public List<Server> listedAtStart() {
-            return savedServers.stream()
-                    .filter(server ->
-                            server.getState() != Server.State.REPLACED && server.getState() != Server.State.GONE)
-                    .map(server -> requireNonNullElse(services.map().server(server.getId()), server))
-                    .toList();
+            return savedServers;
         }
 
         @Override
-        public boolean holdsForAllGround(Predicate<Members> test) {
-            return services.map().isWhole()
-                    && services.map().routes(Span.GROUND).stream()
-                            .allMatch(route -> test.test(route.range().getMembers()));
+        public List<Server> listed() {
+            return services.map().servers();
+        }
+
+        @Override
+        public void schedule(long delayNanos, LongConsumer atNanos) {
+            services.loop()
+                    .schedule(delayNanos, () -> atNanos.accept(services.loop().nanos()));
         }
 
         @Override

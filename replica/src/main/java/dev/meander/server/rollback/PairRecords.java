@@ -1,13 +1,11 @@
 package dev.meander.server.rollback;
 
-import static dev.meander.server.rollback.RollbackDetector.BEAT_TICKS;
 import static java.util.stream.Collectors.toSet;
 
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.PairReport;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,27 +18,17 @@ import java.util.stream.Stream;
 
 /**
  * The last {@link PairReporter pair report} of each server that has sent this one any. A report that names a new partner is
- * logged before it is acknowledged. The others wait for a checkpoint, since losing one only keeps a pair in force.
+ * logged before it is acknowledged. The others, which only raise its counts, wait for a checkpoint.
  */
 final class PairRecords {
     /** Of two reports of one server, the later is the greater. */
-    static final Comparator<PairReport> BY_AGE =
+    private static final Comparator<PairReport> BY_AGE =
             Comparator.comparingLong(PairReport::getSyncsAtBoot).thenComparingLong(PairReport::getSerial);
 
-    /**
-     * A report is renewed once a beat. This leaves a partner that has outlived the sender its two beats to report the
-     * parting, before this server counts as having outlived the sender too.
-     */
-    private static final int OUTLIVED_TICKS = 4 * BEAT_TICKS;
-
     private final Map<Long, PairReport> bySender = new TreeMap<>();
-    /** When the reports with partners came, of those that have come since this server started and are not yet outlived. */
-    private final Map<Long, Long> heardTicks = new HashMap<>();
 
     /** The senders whose last report names a partner that the disk may not have. */
     private final Set<Long> unsynced = new TreeSet<>();
-
-    private long ticks;
 
     PairRecords(List<PairReport> saved) {
         saved.forEach(report -> bySender.merge(report.getNode(), report, BinaryOperator.maxBy(BY_AGE)));
@@ -58,28 +46,23 @@ final class PairRecords {
         if (!before.containsAll(partners)) {
             unsynced.add(report.getNode());
         }
-        if (!partners.isEmpty()) {
-            heardTicks.put(report.getNode(), ticks);
-        } else {
-            heardTicks.remove(report.getNode());
-        }
         return true;
     }
 
     /** What the sender said of a voter before it restarted stands until it has sighted that voter again. */
-    private PairReport withLastSightings(PairReport report, PairReport before) {
+    private static PairReport withLastSightings(PairReport report, PairReport before) {
         PairReport.Builder merged = report.toBuilder();
         for (PairReport.Peer.Builder peer : merged.getPeersBuilderList()) {
             if (!isFirstHand(peer)) {
-                lastSighting(asOfNow(before), peer.getNode()).ifPresent(peer::setLastSighted);
+                lastSighting(before, peer.getNode()).ifPresent(peer::setLastSighted);
             }
         }
         return merged.build();
     }
 
     /** The last report whose sender had sighted the node, with that peer alone. It is this one, or one that this replaced. */
-    static Optional<PairReport> lastSighting(PairReport report, long node) {
-        return Answers.peerOf(report, node)
+    private static Optional<PairReport> lastSighting(PairReport report, long node) {
+        return peerOf(report, node)
                 .filter(peer -> isFirstHand(peer) || peer.hasLastSighted())
                 .map(peer -> isFirstHand(peer) ? withOnly(report, peer) : peer.getLastSighted());
     }
@@ -92,11 +75,26 @@ final class PairRecords {
         return peer.getSighted() || peer.getPartner();
     }
 
-    /** Having run since a report came counts as outliving it. */
-    private PairReport asOfNow(PairReport report) {
-        return heardTicks.containsKey(report.getNode())
-                ? report.toBuilder().setOutlived(true).build()
-                : report;
+    /** The highest count of the node's syncs in any of these reports. One that was read from a disk is proof too. */
+    static long highestSyncs(long node, List<PairReport> reports) {
+        return reports.stream()
+                .mapToLong(report -> report.getNode() == node
+                        ? report.getSyncs()
+                        : peerOf(report, node).map(PairRecords::highestSyncs).orElse(0L))
+                .max()
+                .orElse(0);
+    }
+
+    private static long highestSyncs(PairReport.Peer peer) {
+        return peer.getLastSighted().getPeersList().stream()
+                .mapToLong(PairReport.Peer::getSyncs)
+                .reduce(peer.getSyncs(), Math::max);
+    }
+
+    private static Optional<PairReport.Peer> peerOf(PairReport report, long node) {
+        return report.getPeersList().stream()
+                .filter(peer -> peer.getNode() == node)
+                .findAny();
     }
 
     private static Set<Long> partnersIn(PairReport report) {
@@ -122,28 +120,14 @@ final class PairRecords {
         }
     }
 
-    /** Returns whether there is more to save. */
-    boolean tick() {
-        ticks++;
-        List<Long> outlived = heardTicks.entrySet().stream()
-                .filter(heard -> ticks - heard.getValue() > OUTLIVED_TICKS)
-                .map(Map.Entry::getKey)
-                .toList();
-        for (long sender : outlived) {
-            heardTicks.remove(sender);
-            bySender.computeIfPresent(
-                    sender, (_, report) -> report.toBuilder().setOutlived(true).build());
-        }
-        return !outlived.isEmpty();
-    }
-
     /** The node's own report, and what each other report says of it. */
     List<PairReport> about(long node) {
         return bySender.values().stream()
-                .map(this::asOfNow)
+                // Or a server of 0.5.0 would take the pair to have lost power with this one.
+                .map(report -> report.toBuilder().setOutlived(true).build())
                 .flatMap(report -> report.getNode() == node
                         ? Stream.of(report)
-                        : Answers.peerOf(report, node).map(peer -> withOnly(report, peer)).stream())
+                        : peerOf(report, node).map(peer -> withOnly(report, peer)).stream())
                 .toList();
     }
 

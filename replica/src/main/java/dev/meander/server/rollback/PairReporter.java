@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Tells the {@link Recorders} with which <em>partners</em> this server commits writes that a third replica lacks, and
- * from which voters it has parted. Each report replaces the one before.
+ * Tells the {@link Recorders} with which <em>partners</em> this server commits writes that a third replica lacks. A voter from
+ * which it has parted is no partner. Each report replaces the one before.
  *
  * <p>Invariant: {@link #isRecorded} holds for a partner only if some recorded report names it, and so does every later one.
  */
@@ -139,8 +139,7 @@ final class PairReporter {
     private void report() {
         ClusterQuorum sample = owner.recorders().sample();
         if (!partners.isEmpty() && sample.isMetBy(this::answers)) {
-            // The others will outlive their copies, which must then not pass for recent.
-            describe(sample.members().containsAll(recipients) ? 0 : Answers.RECENT_REPORTS);
+            describe();
             recipients = sample.members();
             send(recipients);
         } else {
@@ -156,15 +155,15 @@ final class PairReporter {
         return !owner.recorders().sample().members().contains(node);
     }
 
-    private void describe(int skippedSerials) {
+    private void describe() {
         report = owner.describe(partners.keySet())
-                .setSerial(report.getSerial() + skippedSerials + 1)
+                .setSerial(report.getSerial() + 1)
                 .build();
         reportedTick = ticks;
     }
 
     private void reportWidely() {
-        describe(0);
+        describe();
         Recorders recorders = owner.recorders();
         boolean overdue = partners.values().stream()
                 .anyMatch(partner -> partner.serial > recordedSerial && ticks - partner.addedTick >= BEAT_TICKS);

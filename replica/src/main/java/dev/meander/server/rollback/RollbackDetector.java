@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
@@ -36,9 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 
 /**
  * Decides whether this server's disk may be used, and gives other servers the evidence about theirs. The package's
@@ -51,18 +49,23 @@ public final class RollbackDetector {
     /** From the sync of one beat to the logging of the next. */
     static final int BEAT_TICKS = 10;
 
+    /** The detector ticks at least this often, whatever the server's tick is. Beats are how closely peers can date a copy. */
+    private static final long MAX_TICK_NANOS = 100_000_000;
+
+    /** By how many beats a saved sighting may lag and be current: the last may be untold, and the peer logs once a beat. */
+    private static final int SAVED_LAG_BEATS = 2;
+
     /** The server around the detector. */
     public interface Owner {
-        int clusterVersion();
-
         /** The servers that hold replicas. */
         ClusterQuorum holders();
 
-        /** The servers that this disk listed when it started, as they are listed now. Those that had left by then are omitted. */
+        /** The servers as this disk listed them when it started. */
         List<Server> listedAtStart();
 
-        /** Whether the test holds for the members of every ground range. False while some ground is unknown here. */
-        boolean holdsForAllGround(Predicate<Members> test);
+        List<Server> listed();
+
+        void schedule(long delayNanos, LongConsumer atNanos);
 
         /** {@link #mayCommitWith} has become true for some partner. */
         void pairRecorded();
@@ -104,8 +107,8 @@ public final class RollbackDetector {
     private final long syncsAtBoot;
     private final long beatAtBoot;
     private final long patienceNanos;
-    /** By how many beats a current sighting may lag after a loss of power, since an idle disk saves it only with a checkpoint. */
-    private final long savedLagBeats;
+    private final long tickNanos;
+    private final long ticksPerServerTick;
 
     private final Map<Long, Testimony> testimonies = new HashMap<>();
     /** The last batch of each peer that has been sighted since this server started. */
@@ -119,8 +122,6 @@ public final class RollbackDetector {
     /** It waits because several peers have gone back in time, and nobody can tell that it has not. */
     private boolean amongOldCopies;
 
-    private boolean paired;
-
     /** The operator has said that this disk is no old copy. */
     private boolean vouched;
 
@@ -131,9 +132,6 @@ public final class RollbackDetector {
     private boolean left;
 
     private Recorders recorders = new Recorders(new ClusterQuorum(Map.of()));
-
-    /** By node, the fingerprint of its recorders when it was last sighted. */
-    private final Map<Long, Integer> recordersOf = new HashMap<>();
 
     /** As of the last announcement: the voters, and those of them that it said this server has parted from. */
     private Set<Long> voters = Set.of();
@@ -171,9 +169,13 @@ public final class RollbackDetector {
     /** The peers that were starting too when they testified. */
     private final Set<Long> starting = new HashSet<>();
 
+    /** Those that were confirmed when they last testified. */
+    private final Set<Long> serving = new HashSet<>();
+
     /** {@code boot} is random for each start. {@code saved} has no cluster if the disk is new. */
     public RollbackDetector(Owner owner, Settings settings, NodeRecord saved, long boot, long nowNanos) {
-        long tickNanos = settings.nanos(Setting.TICK_MS);
+        this.ticksPerServerTick = Math.ceilDiv(settings.nanos(Setting.TICK_MS), MAX_TICK_NANOS);
+        this.tickNanos = settings.nanos(Setting.TICK_MS) / ticksPerServerTick;
         this.owner = owner;
         this.sightings = new Sightings(saved.getSightingsList(), tickNanos, nowNanos);
         this.gracePeriod = new ForkGracePeriod(2 * BEAT_TICKS * tickNanos, settings.nanos(Setting.CONFIRM_MS));
@@ -185,7 +187,6 @@ public final class RollbackDetector {
         this.syncsAtBoot = owner.syncedBatches();
         this.patienceNanos = settings.nanos(Setting.CONFIRM_MS);
         this.patienceEndNanos = nowNanos + patienceNanos;
-        this.savedLagBeats = 1 + Math.ceilDiv(settings.nanos(Setting.CHECKPOINT_MS), BEAT_TICKS * tickNanos);
         this.history = saved.getHistory();
         this.absentVoters = new AbsentVoters(history.getAbsencesList());
         this.beatAtBoot = history.getBeat();
@@ -270,13 +271,8 @@ public final class RollbackDetector {
         return recorders().areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos) || idle.test(node));
     }
 
-    /** Whether it waits because it had been acknowledging writes alone with a server that is silent. */
-    public boolean waitsForAPartner() {
-        return paired;
-    }
-
     public boolean hasPairReports() {
-        return owner.clusterVersion() >= Protocol.SINCE_0_5 && !owner.holders().isSmall();
+        return !owner.holders().isSmall();
     }
 
     @SuppressWarnings("ReferenceEquality") // the very same count
@@ -285,19 +281,6 @@ public final class RollbackDetector {
             recorders = new Recorders(owner.holders());
         }
         return recorders;
-    }
-
-    /** The fingerprint of the recorders, or 0 if this server reports no pairs. */
-    private int ownRecorders() {
-        return hasPairReports() ? recorders().fingerprint() : 0;
-    }
-
-    /** Likewise, and also 0 if a voter that may become its partner would report to other servers, or to none. */
-    private int agreedRecorders() {
-        int own = ownRecorders();
-        boolean agreed = voters.stream()
-                .allMatch(node -> sightings.partings.hasPartedFrom(node) || recordersOf.getOrDefault(node, 0) == own);
-        return agreed ? own : 0;
     }
 
     /** Whether the node was a voter of some range here, a beat ago at most. */
@@ -422,7 +405,6 @@ public final class RollbackDetector {
                 .setSyncsAtBoot(syncsAtBoot)
                 .setSyncs(owner.syncedBatches())
                 .setBeat(syncedBeat)
-                .setRecorders(ownRecorders())
                 .setUnconfirmed(verdict != Verdict.CONFIRMED || absentVoters.isWithheldFrom(batch.getTo()))
                 .setSeenSyncs(seen.getSyncs())
                 .setSeenBoot(seen.getBoot());
@@ -430,19 +412,15 @@ public final class RollbackDetector {
         if (said != null && said.getSyncs() > seen.getSyncs()) {
             batch.setSaidOfReceiver(said);
         }
-        if (owner.clusterVersion() < Protocol.SINCE_0_5) {
-            // Servers of 0.4.0 look for it only there.
-            forHearsayIn(batch.getRaftList(), batch::addAllHearsay);
-        }
         if (absentVoters.awaitsVote() && batch.getRaftList().stream().anyMatch(RollbackDetector::isVote)) {
             absentVoters.voted();
         }
     }
 
-    private static void forHearsayIn(List<RaftMessage> messages, Consumer<List<DiskProgress>> action) {
+    private void hearEntries(List<RaftMessage> messages) {
         for (RaftMessage message : messages) {
             for (LogEntry entry : message.getEntriesList()) {
-                action.accept(entry.getHearsayList());
+                hear(entry.getHearsayList());
             }
         }
     }
@@ -480,12 +458,15 @@ public final class RollbackDetector {
             } else {
                 testimonies.put(from, batch.getTestimony());
             }
-            long reported = Answers.reportedSyncs(self, batch.getTestimony());
+            long reported = PairRecords.highestSyncs(self, batch.getTestimony().getPairReportsList());
             if (verdict == Verdict.WAITING && reported > syncsAtBoot) {
                 provedOldBy(from, reported);
             }
             if (batch.getUnconfirmed()) {
                 starting.add(from);
+                serving.remove(from);
+            } else {
+                serving.add(from);
             }
             hearsay.told(from);
             if (!amongOldCopies) {
@@ -503,19 +484,13 @@ public final class RollbackDetector {
         }
         if (!batch.getUnconfirmed()) {
             changed |= sightings.record(batch);
-            recordersOf.put(from, batch.getRecorders());
             progress.put(from, progress(from, batch.getBoot(), batch.getSyncsAtBoot(), batch.getSyncs()));
             if (confirmed() && announcedParted.contains(from)) {
                 // The other peers and the recorders must know before anything is promised to it.
                 announceAtOnce();
             }
         }
-        forHearsayIn(batch.getRaftList(), this::hear);
-        if (batch.getHearsaySerial() != 0) {
-            // A server of 0.4.0 repeats its hearsay until it is told this.
-            owner.batchTo(from, false).setHearsayHeard(batch.getHearsaySerial());
-        }
-        hear(batch.getHearsayList());
+        hearEntries(batch.getRaftList());
         if (batch.hasPairReport()) {
             record(batch.getPairReport());
         }
@@ -598,10 +573,17 @@ public final class RollbackDetector {
         return batch.getSyncs() < seen.getSyncs();
     }
 
+    /** For each tick of the server. */
     public void tick(long nowNanos) {
+        for (long tick = 1; tick < ticksPerServerTick; tick++) {
+            owner.schedule(tick * tickNanos, this::tickOnce);
+        }
+        tickOnce(nowNanos);
+    }
+
+    private void tickOnce(long nowNanos) {
         sightings.noteAwake(nowNanos);
         sightings.partings.tick();
-        changed |= records.tick();
         boolean wasPatient = patient;
         patient = (patient && nowNanos < patienceEndNanos) || owner.awaitsRoom();
         boolean beat = --ticksToTell <= 0;
@@ -620,6 +602,9 @@ public final class RollbackDetector {
                 log(syncedBeat + 1);
             } else {
                 announce(false);
+                if (sightings.hasUnlogged() && !logging) {
+                    log(syncedBeat);
+                }
             }
         }
         if (!announcedParted.equals(partedVoters())) {
@@ -637,7 +622,7 @@ public final class RollbackDetector {
         owner.batchTo(node, true).setHello(true);
     }
 
-    /** Only a {@code thorough} judgement, about once a beat, involves servers that are no peers. */
+    /** Only a {@code thorough} judgement, about once a beat, asks servers that are no peers. */
     private void judge(long nowNanos, boolean thorough) {
         if (verdict != Verdict.WAITING || left) {
             return;
@@ -652,11 +637,10 @@ public final class RollbackDetector {
         // A disk without replicas has promised nothing, unless it is a copy from before it had any.
         Set<Long> required = voters.isEmpty() && patient ? peers.watchers() : voters;
         // Other nodes were not told of every beat, so their sightings say nothing of when this disk stopped.
-        List<Testimony> current = peers.all().stream()
-                .map(testimonies::get)
-                .filter(testimony -> testimony != null && isCurrent(testimony, savedLagBeats))
-                .toList();
-        boolean firstHand = current.stream().anyMatch(this::isFirstHand);
+        Map<Long, Testimony> current = Maps.filterEntries(
+                testimonies,
+                entry -> peers.all().contains(entry.getKey()) && isCurrent(entry.getValue(), SAVED_LAG_BEATS));
+        boolean firstHand = current.values().stream().anyMatch(this::isFirstHand);
         if (!toldAll && !firstHand && (!patient || !Collections.disjoint(voters, testimonies.keySet()))) {
             toldAll = true;
             hearsay.tellAll();
@@ -674,9 +658,8 @@ public final class RollbackDetector {
             oldPeers.forEach(node -> owner.batchTo(node, false).setHello(true));
             return;
         }
-        boolean byPeers = peersRuleOutLaterWrites(peers, current, firstHand);
         if (testimonies.keySet().containsAll(required)
-                || (!patient && (vouched || byPeers || (thorough && clusterRulesOutLaterWrites(peers, current))))) {
+                || (!patient && (vouched || rulesOutLaterWrites(peers, current, firstHand)))) {
             if ((!firstHand && !unheard.isEmpty()) || peers.mayHaveBeenMajority(self, starting)) {
                 withoutContinuity.run();
             }
@@ -687,24 +670,25 @@ public final class RollbackDetector {
                 absentVoters.begin(node, syncsAtBoot);
                 gracePeriod.waited(node, nowNanos);
             }
-        } else if (thorough && !byPeers && nowNanos > patienceEndNanos - patienceNanos / 2) {
+        } else if (thorough && nowNanos > patienceEndNanos - patienceNanos / 2) {
             askFurther(peers);
         }
     }
 
-    /** Peers and recorders are asked again, since a voter that they still hear may have parted from this server since. */
+    /** Peers are asked again, since a voter that they still hear may have parted from this server since. */
     private void askFurther(DiskPeers peers) {
-        Set<Long> nodes = new TreeSet<>(peers.all());
-        if (hasPairReports()) {
-            nodes.addAll(recorders().sample().members());
-            nodes.addAll(Sets.difference(recorders().all().members(), testimonies.keySet()));
-        }
+        Set<Long> nodes = new TreeSet<>(Sets.union(peers.all(), answers().worthAsking()));
         nodes.remove(self);
         nodes.forEach(this::ask);
     }
 
+    private boolean rulesOutLaterWrites(DiskPeers peers, Map<Long, Testimony> current, boolean firstHand) {
+        return peersRuleOutLaterWrites(peers, current.values(), firstHand)
+                && !zonesMayHaveGoneOn(peers, current.keySet(), firstHand);
+    }
+
     /** Whether peers saw this disk to its end, and know that the silent voters had parted from it or stopped with it. */
-    private boolean peersRuleOutLaterWrites(DiskPeers peers, List<Testimony> current, boolean firstHand) {
+    private boolean peersRuleOutLaterWrites(DiskPeers peers, Collection<Testimony> current, boolean firstHand) {
         // A server that has long been dead, and holds nothing, is not missed.
         long counted = peers.all().stream()
                 .filter(node -> voters.contains(node)
@@ -715,27 +699,19 @@ public final class RollbackDetector {
                 || 2 * current.stream().filter(RollbackDetector::stoppedWithIt).count() > counted;
     }
 
-    /** Whether any write that this disk lacks would be known to one of the servers that have answered. */
-    private boolean clusterRulesOutLaterWrites(DiskPeers peers, List<Testimony> current) {
-        Answers answers = new Answers(self, testimonies);
-        Collection<Testimony> ofPeers =
-                Maps.filterKeys(testimonies, peers.all()::contains).values();
-        long stopped = current.stream().filter(RollbackDetector::stoppedWithIt).count();
-        boolean lostPower = stopped > 0 && stopped == ofPeers.size();
-        boolean siteStopped = 2 * stopped > ofPeers.size()
-                && stopped == current.size()
-                && ofPeers.stream().noneMatch(Testimony::getFirstHand);
-        paired = answers.showOpenPair(lostPower);
-        return hasPairReports()
-                // An older parting says nothing of how this disk ended.
-                && !current.isEmpty()
-                // Recorders may have been set back too, so the lack of a report proves nothing by itself.
-                && (siteStopped || answers.silentHadParted(voters, node -> hadPartedFrom(List.of(node))))
-                // After a loss of power there may be no map yet to count the holders by.
-                && (lostPower ? history.getPairReports() : history.getRecorders() == ownRecorders())
-                && answers.includeEveryReport(owner.holders(), owner.listedAtStart(), siteStopped)
-                && !paired
-                && (lostPower || owner.holdsForAllGround(answers::speakFor));
+    /** Whether this may be no outage of several zones, but the restore of a zone that had gone on with those that are away. */
+    private boolean zonesMayHaveGoneOn(DiskPeers peers, Set<Long> current, boolean firstHand) {
+        Answers answers = answers();
+        return firstHand
+                ? answers.isOwnZoneOut(serving) && answers.mayHaveGoneOn(unheard, Set.of())
+                : answers.mayHaveGoneOn(unheard, answers.zonesThatMissedTheEnd(peers.all(), current));
+    }
+
+    private Answers answers() {
+        // An old copy has forgotten what it was told.
+        Set<Long> answering = Maps.filterValues(testimonies, testimony -> !testimony.getOutdated())
+                .keySet();
+        return new Answers(self, answering, owner.holders(), owner.listedAtStart(), owner.listed());
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {
@@ -745,7 +721,7 @@ public final class RollbackDetector {
     /** Whether, by the last that its peers heard, this disk cannot have gone on with any of these nodes. */
     private boolean hadPartedFrom(Collection<Long> nodes) {
         return testimonies.values().stream()
-                .filter(testimony -> isCurrent(testimony, savedLagBeats))
+                .filter(testimony -> isCurrent(testimony, SAVED_LAG_BEATS))
                 .flatMap(testimony -> testimony.getParted().getPeersList().stream())
                 .filter(peer -> peer.getSyncs() <= syncsAtBoot)
                 .map(Parted.Peer::getNode)
@@ -768,8 +744,6 @@ public final class RollbackDetector {
                 .setSerial(history.getSerial() + 1)
                 .setBeat(beat)
                 .addAllAbsences(absentVoters.all())
-                .setPairReports(hasPairReports())
-                .setRecorders(agreedRecorders())
                 .build();
         changed = true;
         logging = true;
@@ -801,7 +775,7 @@ public final class RollbackDetector {
                 .build();
         if (!peers.voters().isEmpty()) {
             for (long node : peers.all()) {
-                owner.batchTo(node, urgent)
+                owner.batchTo(node, urgent || ticksPerServerTick > 1)
                         .setHello(absentVoters.of(node) != null)
                         .setParted(word);
             }
@@ -833,7 +807,6 @@ public final class RollbackDetector {
     public void save(NodeRecord.Builder record, LongPredicate gone) {
         absentVoters.forget(gone);
         progress.keySet().removeIf(gone::test);
-        recordersOf.keySet().removeIf(gone::test);
         record.addAllHearsay(hearsay.without(gone)).addAllPairReports(records.without(gone));
         record.setHistory(history)
                 .setOutdated(verdict == Verdict.OUTDATED)
@@ -859,8 +832,7 @@ public final class RollbackDetector {
                         .setNode(node)
                         .setSyncs(sightings.of(node).getSyncs())
                         .setSighted(sightings.partings.hasSighted(node))
-                        .setPartner(partners.contains(node))
-                        .setParted(!partners.contains(node) && announcedParted.contains(node));
+                        .setPartner(partners.contains(node));
             }
             return report;
         }

@@ -100,6 +100,10 @@ final class Sightings {
         return changed;
     }
 
+    boolean hasUnlogged() {
+        return !unlogged.isEmpty();
+    }
+
     void logWith(LogBatch.Builder batch) {
         batch.addAllSightings(unlogged.values());
         unlogged.clear();

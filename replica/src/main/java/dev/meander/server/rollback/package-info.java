@@ -20,12 +20,12 @@
  * Proof is certain, but its absence means nothing if the servers that have it are silent. So <b>a disk is confirmed once
  * the servers that answer would know of any write that it lacks.</b> That is plain if every other voter of its ranges has
  * answered, since whatever was committed with this disk's help was committed with one of them. With a voter silent, it
- * waits {@code start.confirm-ms} for proof, and must then rule out that the two went on alone. Either its peers or the
- * cluster can tell it so. If neither can, it waits for that voter, or for the operator to <em>vouch</em> for it.
+ * waits {@code start.confirm-ms} for proof, and must then rule out that the two went on alone. Its peers must tell it so,
+ * and the cluster must give no reason to doubt them. Otherwise it waits for that voter, or for the operator to <em>vouch</em> for it.
  *
  * <h2>What peers know</h2>
  *
- * A server logs a numbered <em>beat</em> about once a second, while some peer answers it, and tells its voters of each.
+ * A server logs a numbered <em>beat</em> about once a second, whatever the settings, while some peer answers it, and tells its voters of each.
  * One with few voters adds <em>watchers</em>. A sighting is <em>current</em> if it has the disk's last beat or nearly so,
  * and <em>at first hand</em> if the peer has run without a pause since. With each beat a server also names the voters that
  * it has <em>parted</em> from, by not sighting them for two beats, and it says at once when it meets one again. One that
@@ -38,49 +38,25 @@
  *   <li>over half of the peers have current sightings and stopped when the server did, as in a loss of power.
  * </ul>
  *
- * <h2>What the cluster knows</h2>
+ * <h2>What the cluster adds</h2>
  *
- * After an outage too few peers may be left to say so: a dead zone is half of them, and those that stopped earlier know nothing. A
- * cluster of over four servers can make up for them, because two cannot go on without it:
+ * Peers are mistaken if the server went on behind their backs, or if they have been set back too. The rest of the cluster
+ * narrows that. It never confirms a disk that the peers cannot, since it may have been set back as well.
  *
- * <ol>
- *   <li>A write is shown and acknowledged only once a ground range has committed it. That waits until all its voters
- *       have received the entry, or until a
- *       <em>pair report</em> is <em>recorded</em> that names a voter which has it, its <em>partner</em> ({@code
- *       range.core.PairGate}, {@link dev.meander.server.rollback.PairReporter}).
- *   <li>A report is recorded once a quorum has synced it ({@link dev.meander.server.rollback.Recorders}). It is renewed
- *       each beat while it has partners. It also has the sender's count of syncs, its sightings of its voters, and its
- *       partings.
- *   <li>A starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It is
- *       confirmed only in two cases. Either some sighting is current, and the silent voters had parted from it, by the word of a peer
- *       or the last report of either. Or most peers that answer stopped with it, and none outlived it. It must also hold that
- *       (a) it and the silent servers are no quorum, (b) every ground range has a voter that answers and at
- *       most one that is silent, and (c) no report still pairs it with a silent server. A quorum means nothing
- *       among other servers, so (d) the recorders must be those of its last beat, and the voters that were in touch with
- *       it then must have had the same.
- * </ol>
+ * <p><b>Two cannot go on without a quorum,</b> in a cluster of over four servers. A write is shown and acknowledged only once a
+ * ground range has committed it. That waits until all its voters have received the entry, or until a <em>pair report</em>
+ * is <em>recorded</em> that names a voter which has it, its <em>partner</em> ({@code range.core.PairGate},
+ * {@link dev.meander.server.rollback.PairReporter}). A report is recorded once a quorum has synced it
+ * ({@link dev.meander.server.rollback.Recorders}). It is renewed each beat while it has partners, and has the sender's count
+ * of syncs and its sightings, which are proof. A home says by itself that an item is gone, and how many there are, so such
+ * an answer waits at the same gate.
  *
- * Take a committed write that the disk lacks, and its ground entry. If all voters had the entry, one that answers has
- * it, by (b). If only a pair had it, one of the two answers, or else by (b) the pair is this server and a silent one. By
- * (a) a server that answers has that pair's report, so by (c) a later report has ended the pair, and that has a count of
- * this disk from after the write, which is proof. So a voter that answers has the entry. If the disk lacks the write as a
- * replica of the home, the entry's hearsay is proof. If it lacks it as a replica of the ground, that voter has the longer
- * log, and no leader is elected without the entry.
- *
- * <p>That takes each server that answers at its word. But it may have been set back too, with its memory, or have stopped before it
- * synced what it had received, and nothing shows that. So (a) to (d) confirm no disk by themselves, and one of two servers that die
- * together waits. They only narrow the cases of the limit below, which those two are. The disks of a zone may be restored together, so in
- * the first the server's own zone counts as silent for (a).
- *
- * <p>A server that restarts may have lost that count. So until it has sighted a voter again, its reports end no pair with
- * that voter: recorders keep what it had said before, and that stands. The count that it had saved is still proof.
- *
- * <p>A home says by itself that an item is gone, and how many there are. Such an answer waits until the home's entries
- * have passed the same gate, so the same holds for them.
- *
- * <p>A loss of power must not need an operator, and is the limit below. So if all the peers that answer stopped with
- * this server, (b) is not needed, a report counts for (c) only if
- * some recorder outlived it, and (d) asks only that reports were required at its last beat.
+ * <p><b>No such quorum may be hidden.</b> The disks of a zone may be restored together, and then bear each other out. So a
+ * starting server with a silent voter asks all servers ({@link dev.meander.server.rollback.Answers}). It waits if
+ * several are <em>away</em>, and they are a quorum with its own zone. A server is away if it is silent. Without a sighting
+ * at first hand, so is every server of a zone whose peers all missed the disk's end: that zone may be the only sound one.
+ * None of this is needed with a sighting at first hand while another server of its own zone serves, since the zone was
+ * then not out.
  *
  * <h2>Several old copies</h2>
  *
@@ -103,7 +79,8 @@
  * A copy that lacks committed writes is confirmed if (1) the servers that answer lost touch with the server within a
  * few beats of the copy's making, (2) the server went on and was then set back to that copy, (3) every server that saw it
  * go on is away or was set back too, and (4) those had parted from it and came back unseen, or the servers that answer lost power at that
- * moment, or the operator is mistaken. So the server remembers whom it went on without ({@code AbsentVoters}). If one of them
+ * moment, and (5) the cluster looks as after the failure of a few servers or of one zone, and not of several zones. Or else
+ * the operator is mistaken. So the server remembers whom it went on without ({@code AbsentVoters}). If one of them
  * returns with proof after the server has voted, the ranges may have <em>forked</em>: each side holds entries that the
  * other lacks. The one that returns is told so and refuses to run, so that Raft does not overwrite its copy. In case it
  * hears from their new leader first, no replica is overwritten or deleted until its silent voters have been given time to

@@ -6,8 +6,6 @@ import dev.meander.wire.LogBatch;
 import dev.meander.wire.PairReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PairRecordsTest {
     private static final PairReport PAIR = PairReport.newBuilder()
@@ -30,16 +28,18 @@ class PairRecordsTest {
         assertThat(records.awaitsSync(1)).isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, false", "5, true"})
-    void aRecorderThatRestartsKnowsWhetherItHadOutlivedAReport(int beats, boolean outlived) {
+    @Test
+    void aCountStandsThoughItsSenderHasLostItInARestart() {
         PairRecords records = new PairRecords(List.of());
-        records.record(PAIR);
-        for (int i = 0; i < beats * RollbackDetector.BEAT_TICKS; i++) {
-            records.tick();
+        PairReport.Peer.Builder peer = PairReport.Peer.newBuilder().setNode(2);
+        records.record(
+                PAIR.toBuilder().setPeers(0, peer.setSighted(true).setSyncs(50)).build());
+        for (long boot = 1; boot <= 2; boot++) {
+            records.record(PAIR.toBuilder()
+                    .setBoot(boot)
+                    .setPeers(0, peer.setSighted(false).setSyncs(40))
+                    .build());
         }
-
-        PairRecords restarted = new PairRecords(List.copyOf(records.without(_ -> false)));
-        assertThat(restarted.about(2)).extracting(PairReport::getOutlived).containsExactly(outlived);
+        assertThat(PairRecords.highestSyncs(2, records.about(2))).isEqualTo(50);
     }
 }

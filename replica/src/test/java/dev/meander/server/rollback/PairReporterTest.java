@@ -33,16 +33,6 @@ class PairReporterTest implements PairReporter.Owner {
     }
 
     @Test
-    void aCopyOutsideTheSampleIsLeftBehindThoughItsAcknowledgementWasLost() {
-        Set<Long> sample = recorders.sample().members();
-        answers = sample::contains;
-        assertThat(beat()).isEqualTo(399);
-        long serial = sent.get(400L).getSerial();
-        beat();
-        assertThat(sent.values()).isNotEmpty().allMatch(report -> report.getSerial() > serial + Answers.RECENT_REPORTS);
-    }
-
-    @Test
     void thoseThatHaveHeardOfTheEndAreLeftOutOfTheNextPair() {
         beat();
         reporter.setParted(List.of(2L));

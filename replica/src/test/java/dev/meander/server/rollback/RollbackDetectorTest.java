@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.DiskHistory;
@@ -24,11 +23,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Detectors that are wired straight to each other, each a peer of all the rest. */
@@ -60,8 +58,6 @@ class RollbackDetectorTest {
         /** With none, only what peers can tell counts. */
         ClusterQuorum holders = NO_HOLDERS;
 
-        boolean groundIsSpokenFor = true;
-
         Image copy() {
             NodeRecord.Builder record = NodeRecord.newBuilder().setCluster(1).setNode(id);
             detector.save(record, node -> false);
@@ -91,11 +87,6 @@ class RollbackDetectorTest {
         }
 
         @Override
-        public int clusterVersion() {
-            return Protocol.SINCE_0_5;
-        }
-
-        @Override
         public ClusterQuorum holders() {
             return holders;
         }
@@ -109,8 +100,13 @@ class RollbackDetectorTest {
         }
 
         @Override
-        public boolean holdsForAllGround(Predicate<Members> test) {
-            return groundIsSpokenFor;
+        public List<dev.meander.wire.Server> listed() {
+            return listedAtStart();
+        }
+
+        @Override
+        public void schedule(long delayNanos, LongConsumer atNanos) {
+            throw new AssertionError("the default tick needs no other timer");
         }
 
         @Override
@@ -193,35 +189,20 @@ class RollbackDetectorTest {
         }
     }
 
-    enum Gap {
-        NONE,
-        SILENT_QUORUM,
-        SILENT_GROUND,
-        NO_REPORTS_THEN,
-        OTHER_HOLDERS_THEN,
-        OTHER_HOLDERS_AT_THE_SILENT_VOTER
-    }
-
-    /** Three of seven lose power first, and three last, so too few peers saw the server to its end. One of the last stays dead. */
-    @ParameterizedTest
-    @EnumSource(Gap.class)
-    void theClusterMakesUpForPeersOnlyIfItWouldKnowOfAnyPair(Gap gap) {
+    /** Three of seven lose power first, and three last. One of the last stays dead. */
+    @Test
+    void theLackOfAReportDoesNotMakeUpForPeersThatMissedTheEnd() {
         Server server = cluster(7);
-        Server dead = servers.get(1);
-        int then = gap == Gap.NO_REPORTS_THEN ? 4 : gap == Gap.OTHER_HOLDERS_THEN ? 6 : 7;
-        servers.forEach(each -> each.holders = holders(then));
-        dead.holders = holders(gap == Gap.OTHER_HOLDERS_AT_THE_SILENT_VOTER ? 6 : then);
+        servers.forEach(each -> each.holders = holders(7));
         run(5);
         for (List<Server> some : List.of(servers.subList(4, 7), List.of(server), servers.subList(1, 4))) {
             some.forEach(each -> each.running = false);
             run(10);
         }
-        servers.forEach(each -> each.holders = holders(7));
-        server.groundIsSpokenFor = gap != Gap.SILENT_GROUND;
-        servers.subList(2, gap == Gap.SILENT_QUORUM ? 5 : 7).forEach(Server::restart);
+        servers.subList(2, 7).forEach(Server::restart);
         server.restart();
         run(10);
-        assertThat(server.verdict()).isEqualTo(gap == Gap.NONE ? CONFIRMED : WAITING);
+        assertThat(server.verdict()).isEqualTo(WAITING);
     }
 
     private ClusterQuorum holders(int count) {

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /**
  * All servers lose power, at once or one after another, and some stay dead. Every range keeps a majority, and must have a
  * leader within 30 s of the others' start. It may take one {@code vouch --all}, but not if the power went at once, and the
- * dead servers with any one other are no quorum.
+ * dead are few: one server of four or more, or up to three that are no quorum with any zone.
  */
 final class SiteOutage {
     private final SimCluster cluster;
@@ -56,9 +56,10 @@ final class SiteOutage {
         List<RangeDescriptor> ranges =
                 last.routes(Span.ALL).stream().map(ClusterMap.Route::range).toList();
         Set<Long> holders = holdersOf(ranges);
-        ClusterQuorum quorum = new ClusterQuorum(all.stream()
+        Map<Long, String> zones = all.stream()
                 .filter(machine -> holders.contains(ids.get(machine)))
-                .collect(Collectors.toMap(ids::get, Machine::zone)));
+                .collect(Collectors.toMap(ids::get, Machine::zone));
+        ClusterQuorum quorum = new ClusterQuorum(zones);
         List<Long> dead = new ArrayList<>();
         for (Machine machine : all) {
             dead.add(ids.get(machine));
@@ -75,11 +76,21 @@ final class SiteOutage {
             all.stream().filter(machine -> needed.equals(ids.get(machine))).forEach(Machine::start);
         }
         world.trace(() -> "these stay dead: " + dead);
-        boolean unaided = upgraded
-                && gapNanos == 0
-                && holders.stream().noneMatch(one -> quorum.isMetBy(node -> node == one || dead.contains(node)));
+        boolean unaided = upgraded && gapNanos == 0 && areFew(dead, quorum, zones);
         awaitService(unaided);
         all.stream().filter(machine -> dead.contains(ids.get(machine))).forEach(Machine::start);
+    }
+
+    private static boolean areFew(List<Long> dead, ClusterQuorum quorum, Map<Long, String> zones) {
+        if (dead.size() <= 1) {
+            return dead.isEmpty() || zones.size() > 3;
+        }
+        boolean zoned = Set.copyOf(zones.values()).size() > 1;
+        return dead.size() <= 3
+                && zones.entrySet().stream()
+                        .noneMatch(one -> quorum.isMetBy(node -> node == one.getKey()
+                                || dead.contains(node)
+                                || (zoned && one.getValue().equals(zones.get(node)))));
     }
 
     /** With their zones. Survivors start from checkpoints, in which a server may hold a replica that it has just given up. */
