@@ -1,5 +1,7 @@
 # Starting without a peer that stays dead
 
+The cluster's word no longer confirms any disk: see [a restored zone](bugs/a-restored-zone-confirmed-itself.md). Pair reports remain, as a gate and as proof.
+
 ## The problem
 
 A starting server must show that its disk is [no old copy](old-disks.md). In 0.4.0 only its peers could show that, and ordinary outages left sound servers

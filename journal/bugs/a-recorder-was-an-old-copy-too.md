@@ -51,5 +51,6 @@ With two of nine dying 0.5 s apart, 34% of searches and 51% of writes failed for
 | Zone C loses power as zone A is copied. A and B go on. B dies, A is restored, and C returns. | Loses on 6, 9 and 24 servers, and waits on 12 | Loses on all four. It is the twin of a loss of power that leaves a zone dead. |
 | The second loss above, with old copies in two zones, one of which saw A to its end | Not run | Loses, by argument. It is the twin of power that fades. |
 
+Both were later closed, by making their twins wait: [a restored zone](a-restored-zone-confirmed-itself.md), [old copies in two zones](old-copies-in-two-zones.md).
+
 **Tests.** `HiddenWritesScenarioTest.theOnlyRecorderMayBeAnOldCopyToo`, `theOnlyRecorderMayBeRestoredWithItsMemory`, `aWholeZoneOfRecordersMayBeOldCopies` and `aPartingThatOnlyOldCopiesKnowOfConfirmsNothing`.
-Many older histories there now wait for the simpler reason, so `RollbackDetectorTest.theClusterMakesUpForPeersOnlyIfItWouldKnowOfAnyPair` shows each remaining condition.

@@ -82,11 +82,9 @@ class RollbackCostScenarioTest {
     }
 
     private static Stream<DiskProgress> hearsayIn(PeerBatch batch) {
-        return Stream.concat(
-                batch.getHearsayList().stream(),
-                batch.getRaftList().stream()
-                        .flatMap(message -> message.getEntriesList().stream())
-                        .flatMap(entry -> entry.getHearsayList().stream()));
+        return batch.getRaftList().stream()
+                .flatMap(message -> message.getEntriesList().stream())
+                .flatMap(entry -> entry.getHearsayList().stream());
     }
 
     private static Stage loaded(int servers) {

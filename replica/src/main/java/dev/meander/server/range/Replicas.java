@@ -384,6 +384,11 @@ public final class Replicas {
         return residency.isAwaited(replica);
     }
 
+    /** The servers that hold replicas. */
+    public ClusterQuorum holders() {
+        return membership.holders();
+    }
+
     /** What the indexes in memory say of the stored rows. */
     public BlockGuide guide() {
         return guide;
