@@ -26,6 +26,11 @@ public record Heap(long bytes) {
         return bytes / 4;
     }
 
+    /** Receipts in the rows that have many. Each write of such a row reads and stores them all, so several copies are held. */
+    public long bulkyReceipts() {
+        return bytes / 32;
+    }
+
     /** Items that patches take from one range to another: those in the homes' hands, and as much in the ground's. */
     public long forwardedItems() {
         return share(64 << 20, 32);

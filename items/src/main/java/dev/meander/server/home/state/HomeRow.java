@@ -37,6 +37,20 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
             return stamp < version ? version : Math.min(stamp, Long.MAX_VALUE - 1) + 1;
         }
 
+        /** Whether it lasts longer than its version. */
+        boolean isAhead() {
+            return stamp >= version;
+        }
+
+        /** As it is stored. */
+        int bytes() {
+            return bytesWith(fields);
+        }
+
+        static int bytesWith(ByteString fields) {
+            return RECEIPT_BYTES + (fields.isEmpty() ? 0 : Short.BYTES + fields.size());
+        }
+
         boolean outlasts(long forgotten) {
             return lapse(stamp, version) > forgotten;
         }
@@ -71,7 +85,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     public byte[] encode() {
         int size = FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES);
         for (Receipt receipt : receipts) {
-            size += RECEIPT_BYTES + (receipt.fields.isEmpty() ? 0 : Short.BYTES + receipt.fields.size());
+            size += receipt.bytes();
         }
         ByteBuffer bytes = ByteBuffer.allocate(size).putLong(cell).putLong(version);
         if (deadline != 0) {
@@ -132,8 +146,7 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     /** How many of the other clients' receipts last longer than their versions. */
     long receiptsAhead(long forgotten, long client) {
         return receipts.stream()
-                .filter(receipt ->
-                        receipt.client != client && receipt.stamp >= receipt.version && receipt.outlasts(forgotten))
+                .filter(receipt -> receipt.client != client && receipt.isAhead() && receipt.outlasts(forgotten))
                 .count();
     }
 

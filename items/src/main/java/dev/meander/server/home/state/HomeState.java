@@ -89,6 +89,7 @@ public final class HomeState implements RangeState {
     private @Nullable LayerCounts counts;
     private final PendingChanges pending = new PendingChanges();
 
+    private final ReceiptLedger ledger = new ReceiptLedger();
     private final InsertReceipts inserts;
     private final LayerCuts cuts;
     private final RestoreFence fence;
@@ -121,6 +122,7 @@ public final class HomeState implements RangeState {
         this.expiring = meta.getExpiring();
         this.time = meta.getTime();
         this.forgotten = meta.getForgotten();
+        ledger.forget(forgotten);
         this.inserts = new InsertReceipts(meta);
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
@@ -207,6 +209,10 @@ public final class HomeState implements RangeState {
     /** Whether a drop has deleted this version of the item, though its row may still be here and on the ground. */
     public boolean isDropped(ItemName name, long version) {
         return cuts.covers(name, version);
+    }
+
+    public ReceiptLedger ledger() {
+        return ledger;
     }
 
     public LayerCuts cuts() {
@@ -313,6 +319,7 @@ public final class HomeState implements RangeState {
             forgotten = Math.max(forgotten, command.getForget());
             cuts.forget(forgotten);
             inserts.forget(forgotten);
+            ledger.forget(forgotten);
             return null;
         }
         if (command.hasRestore()) {
@@ -505,7 +512,7 @@ public final class HomeState implements RangeState {
         return isAhead(write, clock) ? clock : Math.max(clock, write.getStamp() + 1);
     }
 
-    private static boolean isAhead(Write write, long clock) {
+    static boolean isAhead(Write write, long clock) {
         return write.getOutranksDoubt() && !VersionClock.admitsStamp(write.getStamp(), clock);
     }
 
@@ -628,6 +635,7 @@ public final class HomeState implements RangeState {
         boolean comparing = mend.getSetBack() && mend.getMark() == 0;
         rows.changedBefore(comparing ? highestVersion + 1 : nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
+        ledger.forget(forgotten);
         inserts.forget(forgotten);
     }
 
@@ -639,6 +647,7 @@ public final class HomeState implements RangeState {
     private void store(ItemName name, HomeRow old, HomeRow row, Changes changes) {
         int grown = (row.exists() ? 1 : 0) - (old.exists() ? 1 : 0);
         items += grown;
+        ledger.replace(name, old, row);
         cuts.version2.countReplaced(name, old, row);
         expiring += Long.signum(row.deadline()) - Long.signum(old.deadline());
         if (counts != null) {

@@ -44,6 +44,7 @@ final class HomeLeader {
     private final HomeState state;
     final HomeLog log;
     final ExpiryClock time;
+    final ReceiptRoom receipts;
 
     private final HomeReads reads;
     private final Replica replica;
@@ -82,6 +83,7 @@ final class HomeLeader {
         this.span = replica.span();
         this.holdChanges = replica.holdChanges();
         this.inheritedIndex = leadership.lastIndex();
+        this.receipts = new ReceiptRoom(this);
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

@@ -82,6 +82,7 @@ final class HomeLog {
     void add(ItemWrite itemWrite) {
         Write write = itemWrite.write();
         Failure unfit = RestoreFence.whyNotLogged(itemWrite.name, write, home.state(), home.services);
+        unfit = unfit != null ? unfit : itemWrite.reserveReceipt();
         if (unfit != null) {
             itemWrite.refuseSoon(unfit);
             return;

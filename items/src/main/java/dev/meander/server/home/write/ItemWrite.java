@@ -24,6 +24,7 @@ import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.HomeState.Pending;
 import dev.meander.server.home.state.LayerCuts;
+import dev.meander.server.home.state.ReceiptLedger.Growth;
 import dev.meander.server.home.write.HomeLeader.Request;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
@@ -62,6 +63,11 @@ final class ItemWrite implements GroundCaller.Sender {
 
     /** The home had no row for the name, and only this write can give it one. */
     boolean fresh;
+
+    /** As the write found it. */
+    private HomeRow row = HomeRow.ABSENT;
+
+    private Growth reserved = Growth.NONE;
 
     private boolean proposed;
     private boolean existed;
@@ -144,11 +150,10 @@ final class ItemWrite implements GroundCaller.Sender {
         cell = write.getDelete() || write.getPatch().getKeepPosition()
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
-        long origin = home.state().table().cell(name);
-        HomeRow row = needsInspection(write) ? home.state().table().get(name) : HomeRow.ABSENT;
-        inspected = home.state().isItem(name, row) ? row.version() : 0;
-        fresh = origin == HomeRow.NOWHERE && home.state().table().get(name).equals(HomeRow.ABSENT);
-        check(origin);
+        row = home.state().table().get(name);
+        inspected = needsInspection(write) && home.state().isItem(name, row) ? row.version() : 0;
+        fresh = row.equals(HomeRow.ABSENT);
+        check(row.cell());
     }
 
     private static boolean needsInspection(Write write) {
@@ -236,6 +241,16 @@ final class ItemWrite implements GroundCaller.Sender {
             refuseSoon(LayerCuts.closed(name));
         }
         return dropped;
+    }
+
+    /** Until the write ends. Says why not, if there is no room. */
+    @Nullable
+    Failure reserveReceipt() {
+        Growth growth =
+                home.state().ledger().growth(row, write(), home.services.clock().now());
+        Failure refusal = home.receipts.reserve(name, growth);
+        reserved = refusal == null ? growth : Growth.NONE;
+        return refusal;
     }
 
     /** The write goes into an entry, and from then on may take effect. */
@@ -366,6 +381,8 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private void answer(WriteResult result) {
+        home.receipts.release(reserved);
+        reserved = Growth.NONE;
         Request answered = request;
         request = null;
         if (answered != null) {

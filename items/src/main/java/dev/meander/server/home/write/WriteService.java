@@ -16,6 +16,7 @@ import dev.meander.server.ground.StepService;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
+import dev.meander.server.home.state.HomeState;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
@@ -109,8 +110,10 @@ public final class WriteService {
             }
         }
         long pendingBytes = 0;
+        long receiptBytes = 0;
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             pendingBytes += home.state().pendingBytes();
+            receiptBytes += ((HomeState) home.state()).ledger().bulkyBytes();
             reads.sweepTombstones(home);
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
@@ -119,6 +122,7 @@ public final class WriteService {
             }
         }
         room.setPendingBytes(pendingBytes);
+        room.setReceiptBytes(receiptBytes);
         ground.tick(nowNanos);
     }
 

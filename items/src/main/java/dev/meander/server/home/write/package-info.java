@@ -9,6 +9,9 @@
  * <p>Invariant: a departure begins only when its arrival is complete. So at every moment some range shows the item, at
  * every replica that may answer.
  *
+ * <p>Invariant: what a write has read before it is logged is still true when it is applied. Only a drop can come between, so
+ * the entry names the version that was read, and the home turns the write away if that is no longer the item.
+ *
  * <h2>Races of a step</h2>
  *
  * <ol>

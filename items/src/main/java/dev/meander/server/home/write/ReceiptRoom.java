@@ -1,0 +1,51 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
+
+import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Overload;
+import dev.meander.server.home.state.ReceiptLedger;
+import dev.meander.server.home.state.ReceiptLedger.Growth;
+import dev.meander.wire.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the writes of one home only while there is room for the receipts that its {@link ReceiptLedger} counts. */
+final class ReceiptRoom {
+    /** About 40,000 writes that follow one in doubt. They may never expire, so they take no room from ordinary writes. */
+    private static final int MAX_AHEAD_BYTES = 1 << 20;
+
+    private static final int MAX_AHEAD_BYTES_OF_LAYER = MAX_AHEAD_BYTES / 4;
+
+    private final HomeLeader home;
+    private long reservedAhead;
+
+    ReceiptRoom(HomeLeader home) {
+        this.home = home;
+    }
+
+    /** Null if it is reserved, and then it must be released. */
+    @Nullable
+    Failure reserve(ItemName name, Growth growth) {
+        ReceiptLedger ledger = home.state().ledger();
+        long ahead = reservedAhead + growth.ahead();
+        if (growth.ahead() > 0
+                && (ledger.aheadBytes() + ahead > MAX_AHEAD_BYTES
+                        || ledger.aheadBytes(name.layer()) + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
+            return refusal("too many writes have stamps that are ahead of the servers' clock");
+        }
+        if (!home.ground.room.reserveReceipts(growth.bulky())) {
+            return refusal("the server has no room for more receipts of items that many clients have lately written");
+        }
+        reservedAhead = ahead;
+        return null;
+    }
+
+    void release(Growth growth) {
+        reservedAhead -= growth.ahead();
+        home.ground.room.releaseReceipts(growth.bulky());
+    }
+
+    private Failure refusal(String why) {
+        return Overload.refuse(home.services.counters(), WRITES_OVERLOADED, why);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.DropScenarios.call;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.config.Heap;
+import dev.meander.server.config.Settings;
+import dev.meander.sim.check.Name;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.Patch;
+import dev.meander.wire.Ping;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteRequest;
+import dev.meander.wire.WriteResult;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Many clients add to the same items of one home. Each add leaves a receipt with all its item's fields. */
+class ReceiptRoomScenarioTest {
+    private static final Heap HEAP = new Heap(64 << 20);
+    private static final int ITEMS = 100;
+    private static final int CLIENTS = 40;
+    private static final long YEARS_MICROS = 1_000_000_000_000_000L;
+    private static final ByteString FIELDS = attributes(IntStream.range(10, 25)
+            .boxed()
+            .collect(Collectors.toMap(i -> "f".repeat(30) + i, _ -> "t".repeat(64))));
+
+    private final Stage stage = new Stage(1, 3, new Settings(Map.of(), HEAP));
+    private final Span home = Wire.span(stage.cluster.rangeOf(Span.HOMES.start()));
+    private final Calls calls = new Calls(stage.client.loop, stage.cluster.network.attach(stage.client.loop));
+
+    @Test
+    void addsAreRefusedWhileTheirReceiptsFillTheirShareOfTheHeap() {
+        long saved = IntStream.rangeClosed(1, CLIENTS)
+                .mapToLong(client -> add("shops", client, 0))
+                .sum();
+        assertThat(saved * FIELDS.size()).isBetween(HEAP.bulkyReceipts() / 2, HEAP.bulkyReceipts());
+        assertThat(add("shops", 1, 0)).as("of a client that has its receipts").isEqualTo(ITEMS);
+        assertThat(add("bikes", 1, 0)).as("of other items").isEqualTo(ITEMS);
+        stage.world.runFor(65 * SECONDS);
+        assertThat(add("shops", CLIENTS, 0) + add("shops", CLIENTS + 1, 0)).isEqualTo(2 * ITEMS);
+    }
+
+    @Test
+    void oneLayersFarStampsAreBoundedAndLeaveRoomForOtherWrites() {
+        long saved = IntStream.rangeClosed(1, CLIENTS)
+                .mapToLong(client -> add("shops", client, YEARS_MICROS))
+                .sum();
+        assertThat(saved * FIELDS.size()).isBetween(128L << 10, 256L << 10);
+        assertThat(add("bikes", 1, YEARS_MICROS)).isEqualTo(ITEMS);
+        assertThat(add("shops", CLIENTS + 1, 0)).isEqualTo(ITEMS);
+    }
+
+    /** Gives how many were saved. */
+    private long add(String layer, long client, long aheadMicros) {
+        long clock =
+                ask(Message.newBuilder().setPing(Ping.getDefaultInstance())).getClock();
+        List<Write> writes = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> new Name(layer, "i" + i).stored())
+                .filter(name -> home.contains(name.homeKey()))
+                .limit(ITEMS)
+                .map(ItemName::toWire)
+                .map(name -> Write.newBuilder()
+                        .setName(name)
+                        .setClient(client)
+                        .setStamp(clock + aheadMicros)
+                        .setOutranksDoubt(aheadMicros > 0)
+                        .setStampedAt(clock)
+                        .setAttributes(FIELDS)
+                        .setPatch(Patch.newBuilder().setOrInsert(true).setAdd(attributes(Map.of("n", 1.0))))
+                        .build())
+                .toList();
+        List<WriteResult> results = ask(Message.newBuilder()
+                        .setWrite(WriteRequest.newBuilder().addAllWrites(writes)))
+                .getWriteReply()
+                .getResultsList();
+        assertThat(results)
+                .hasSize(ITEMS)
+                .allMatch(result -> !result.hasFailure() || result.getFailure().getCode() == Failure.Code.OVERLOADED);
+        return results.stream().filter(result -> !result.hasFailure()).count();
+    }
+
+    private Message ask(Message.Builder request) {
+        CompletableFuture<Message> reply = new CompletableFuture<>();
+        String leader = stage.leader(home.start()).computer.address();
+        return call(stage, _ -> {
+                    calls.call(leader, request, 5 * SECONDS, reply::complete);
+                    return reply;
+                })
+                .join();
+    }
+
+    private static ByteString attributes(Map<String, Object> fields) {
+        return ByteString.copyFrom(Attributes.of(fields, false));
+    }
+}
