@@ -20,7 +20,7 @@ at a time, so its copy never goes back. That needs no ordered revision, which a 
 sends no new message between servers.
 
 A copy does not expire. A lease would bound how long a cut-off server honours a revoked token, but it would put the control range on the path of every query of every application.
-So `revoke` names the servers that it has not heard from.
+So `revoke` names the servers that it has not heard from. Since 0.6.0 [the table also spreads between servers](bugs/revoked-token-works-where-cut-off.md).
 
 ## Where they are enforced
 

@@ -98,7 +98,7 @@ final class GrantCommands {
                     terminal()
                             .say(
                                     "Not heard from: " + String.join(", ", silent)
-                                            + ". A server that is running, but cut off, honours the token until it is back in touch.");
+                                            + ". A server that is running, but cut off, may honour the token for another minute.");
                 }
                 if (json) {
                     terminal().printJson(ImmutableMap.of("revoked", name, "silent", silent));

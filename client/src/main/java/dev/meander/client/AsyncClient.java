@@ -483,11 +483,26 @@ public final class AsyncClient implements AutoCloseable {
                 done.accept(grants);
                 return;
             }
-            new ControlCall(scope, grants.renewal(), reply -> {
-                        grants.learn(reply.getAccess());
+            ControlRequest renewal = grants.renewal();
+            new ControlCall(scope, renewal, reply -> {
+                        grants.learn(renewal, reply.getAccess());
                         done.accept(grants);
                     })
                     .resume();
+        }));
+    }
+
+    /** For a gateway that the control range does not answer: asks all servers for a newer copy, and waits for none. */
+    public CompletableFuture<AccessGrants> compare(AccessGrants grants) {
+        return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
+            var cluster = scope.cluster;
+            if (cluster.feed.clusterVersion() >= Protocol.SINCE_0_6) {
+                grants.compareWith(
+                        cluster.map.servers(),
+                        cluster.calls,
+                        cluster.map.failover().callNanos());
+            }
+            done.accept(grants);
         }));
     }
 

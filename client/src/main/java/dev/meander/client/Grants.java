@@ -56,8 +56,9 @@ public final class Grants {
     }
 
     /**
-     * Returns once every server that is up refuses the token. Gives the names of the others: one that is running, but cut
-     * off from the control range, honours it until it is back in touch.
+     * Returns once every server that is up refuses the token. Gives the names of the others: within a minute they and all
+     * gateways refuse it too, or serve nothing. If those servers are enough to go on by themselves, the grant is revoked all the
+     * same, but the call is {@code UNAVAILABLE}.
      */
     public List<String> revoke(String name) {
         AccessTable table = read().getTable();
@@ -67,7 +68,15 @@ public final class Grants {
             table = replace(
                     table, table.toBuilder().removeGrants(table.getGrantsList().indexOf(grant)));
         }
-        return awaitServers();
+        AccessReply reply = awaitServers();
+        if (reply.getOthersMayServe()) {
+            throw new MeanderException(
+                    ErrorCode.UNAVAILABLE,
+                    "the grant is revoked, but too many servers have not heard of it: "
+                            + String.join(", ", reply.getSilentList())
+                            + ". If they are running, they honour the token until they are back in touch");
+        }
+        return reply.getSilentList();
     }
 
     private static Optional<AccessGrant> find(AccessTable table, String name) {
@@ -82,13 +91,13 @@ public final class Grants {
         return call(AccessRequest.newBuilder().setReplacement(next)).getTable();
     }
 
-    private List<String> awaitServers() {
+    private AccessReply awaitServers() {
         AccessReply reply;
         do {
             Uninterruptibles.sleepUninterruptibly(SETTLING);
             reply = read();
         } while (reply.getBehindCount() > 0);
-        return reply.getSilentList();
+        return reply;
     }
 
     private AccessReply read() {

@@ -11,15 +11,22 @@ import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Message;
+import dev.meander.wire.Server;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A server's or a gateway's copy of the cluster's grants. One thread renews it, a request at a time, and any may read it. */
+/**
+ * A server's or a gateway's copy of the cluster's grants. One thread renews it, and any may read it. It never expires, so calls go
+ * on without the control range. It is then renewed from other servers, and whoever reaches none of those can serve nothing.
+ */
 public final class AccessGrants {
     /** Lets a process that has no copy yet tell a token to try again with from a wrong one. */
     public static final String TOKEN_PREFIX = "grant_";
@@ -28,11 +35,14 @@ public final class AccessGrants {
 
     public static final Duration GATEWAY_RENEWAL = Duration.ofMillis(250);
 
+    /** For how long the control range may be silent before other servers are asked, and how often they then are. */
+    public static final Duration COMPARISON = Duration.ofSeconds(2);
+
     private static final int MAX_GRANTS = 1000;
     private static final int MAX_TABLE_BYTES = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
-    private record Copy(long id, Map<ByteString, Principal> byDigest) {}
+    private record Copy(AccessTable table, Map<ByteString, Principal> byDigest) {}
 
     private volatile @Nullable Copy copy;
 
@@ -97,7 +107,7 @@ public final class AccessGrants {
     /** Of the table; null until it has one. */
     public @Nullable Long id() {
         Copy now = copy;
-        return now == null ? null : now.id;
+        return now == null ? null : now.table.getId();
     }
 
     public ControlRequest renewal() {
@@ -108,15 +118,43 @@ public final class AccessGrants {
                 .build();
     }
 
-    public void learn(AccessReply reply) {
-        if (reply.hasTable()) {
+    /** Takes the control range's answer to a {@link #renewal}, unless another table has overtaken it. */
+    public void learn(ControlRequest renewal, AccessReply reply) {
+        if (reply.hasTable() && renewal.equals(renewal())) {
             learn(reply.getTable());
         }
     }
 
+    /** Empty until it has one. */
+    public AccessTable table() {
+        Copy now = copy;
+        return now == null ? AccessTable.getDefaultInstance() : now.table;
+    }
+
+    /** Takes a newer table from any of these servers that has one. The cluster must be at version 4. */
+    public void compareWith(Collection<Server> servers, Calls calls, long timeoutNanos) {
+        ControlRequest request = ControlRequest.newBuilder()
+                .setAccess(AccessRequest.newBuilder().setNewerThan(table().getRevision()))
+                .build();
+        for (Server server : table().getGrantsCount() == 0 ? List.<Server>of() : servers) {
+            calls.call(server.getAddress(), Message.newBuilder().setControl(request), timeoutNanos, reply -> {
+                AccessTable other = reply.getControlReply().getAccess().getTable();
+                if (other.getRevision() > table().getRevision()) {
+                    learn(other);
+                }
+            });
+        }
+    }
+
+    /** The answer to that. */
+    public AccessReply newerThan(long revision) {
+        return table().getRevision() > revision
+                ? AccessReply.newBuilder().setTable(table()).build()
+                : AccessReply.getDefaultInstance();
+    }
+
     public void learn(AccessTable table) {
         copy = new Copy(
-                table.getId(),
-                table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)));
+                table, table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)));
     }
 }

@@ -5,6 +5,7 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Services;
@@ -249,6 +250,11 @@ final class NodeHost implements Host {
     @Override
     public void setImporting(boolean importing) {
         replicas.setImporting(importing);
+    }
+
+    @Override
+    public ClusterQuorum holders() {
+        return replicas.holders();
     }
 
     @Override

@@ -1,18 +1,25 @@
 package dev.meander.server.cluster;
 
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.AccessTable;
+import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Report;
 import dev.meander.wire.ReportReply;
 import java.util.Objects;
 
-/** Renews this server's copy of the grants whenever the answer to a report names another table. */
+/** Renews this server's copy of the grants whenever the answer to a report names another table, and from its peers while no answers come. */
 final class AccessFollower {
     private final AccessGrants grants;
     private final ControlRoute route;
+    private final Host host;
+    private final Gossip gossip;
     private boolean asking;
+    private long compareNanos;
 
-    AccessFollower(AccessGrants grants, ControlRoute route) {
+    AccessFollower(Host host, AccessGrants grants, ControlRoute route, Gossip gossip) {
+        this.host = host;
+        this.gossip = gossip;
         this.grants = grants;
         this.route = route;
     }
@@ -24,16 +31,30 @@ final class AccessFollower {
         }
     }
 
+    void tick() {
+        if (host.loop().nanos() >= compareNanos && host.version().current() >= Protocol.SINCE_0_6) {
+            putOffComparing();
+            grants.compareWith(gossip.peers(), host.calls(), Timing.SILENCE);
+        }
+    }
+
+    private void putOffComparing() {
+        compareNanos = host.loop().nanos() + AccessGrants.COMPARISON.toNanos();
+    }
+
     void heard(ReportReply reply) {
         Long id = grants.id();
         if (id == null && reply.getAccessId() == 0) {
             // There has never been a grant. A leader of 0.4.0 says the same, and could not be asked.
             grants.learn(AccessTable.getDefaultInstance());
-        } else if (!asking && !Objects.equals(id, reply.getAccessId())) {
+        } else if (Objects.equals(id, reply.getAccessId())) {
+            putOffComparing();
+        } else if (!asking) {
             asking = true;
-            route.call(grants.renewal(), answer -> {
+            ControlRequest renewal = grants.renewal();
+            route.call(renewal, answer -> {
                 asking = false;
-                grants.learn(answer.getControlReply().getAccess());
+                grants.learn(renewal, answer.getControlReply().getAccess());
             });
         }
     }

@@ -2,8 +2,13 @@ package dev.meander.server.cluster;
 
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
+import static java.util.Objects.requireNonNull;
 
+import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
@@ -17,9 +22,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Gives out and replaces the table of grants, on the control range's leader. */
 final class AccessKeeper {
+    private static final int CHANGE_BITS = 24;
+
     private final Host host;
     private final Roster roster;
 
@@ -47,7 +55,15 @@ final class AccessKeeper {
                 reply.accept(failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
                 return;
             }
-            host.propose(Command.newBuilder().setAccess(request.getReplacement()), give);
+            if (request.getReplacement().getReplaces() != host.accessTable().getId()) {
+                // Its revision could not follow that of the table which it replaces.
+                host.confirmLead(give);
+                return;
+            }
+            host.propose(
+                    Command.newBuilder()
+                            .setAccess(request.getReplacement().toBuilder().setRevision(revision(1))),
+                    give);
         } else if (request.hasKnown()
                 && request.getKnown() == host.accessTable().getId()) {
             reply.accept(answered(ControlReply.newBuilder().setAccess(AccessReply.getDefaultInstance())));
@@ -57,18 +73,30 @@ final class AccessKeeper {
         }
     }
 
+    /** Of the table after so many more changes. A recovery leaves an empty one, and raises the epoch. */
+    private long revision(int changes) {
+        long epoch = Ids.epochOf(requireNonNull(host.map().route(Key.CONTROL)).generation());
+        return host.version().current() < Protocol.SINCE_0_6
+                ? 0
+                : Math.max(host.accessTable().getRevision(), epoch << CHANGE_BITS) + changes;
+    }
+
     private AccessReply.Builder table(AccessRequest request) {
         AccessTable table = host.accessTable();
-        AccessReply.Builder reply = AccessReply.newBuilder().setTable(table);
+        AccessReply.Builder reply =
+                AccessReply.newBuilder().setTable(table.toBuilder().setRevision(revision(0)));
         if (request.hasKnown()) {
             return reply;
         }
+        LongPredicate lacksIt = node -> !Objects.equals(reported.get(node), table.getId());
         for (Roster.Heard heard : roster.lastHeard()) {
             Server server = heard.server();
-            if (!Objects.equals(reported.get(server.getId()), table.getId())) {
+            if (lacksIt.test(server.getId())) {
                 var _ = roster.isSilent(server) ? reply.addSilent(server.getName()) : reply.addBehind(server.getName());
             }
         }
-        return reply;
+        ClusterQuorum holders = host.holders();
+        return reply.setOthersMayServe(holders.isMetBy(lacksIt)
+                && holders.members().stream().filter(lacksIt::test).count() > 1);
     }
 }

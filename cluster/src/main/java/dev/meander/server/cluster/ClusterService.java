@@ -35,6 +35,8 @@ public final class ClusterService {
     private final Reporter reporter;
     private final Membership membership;
     private final Gossip gossip;
+    private final AccessGrants grants;
+    private final AccessFollower access;
     private final ReportQueue reports;
     private @Nullable Controller controller;
     private int forwarded;
@@ -42,10 +44,12 @@ public final class ClusterService {
     /** @param historySources the nodes from which this server has yet to copy history, whose drains wait for that */
     public ClusterService(Host host, AccessGrants grants, Supplier<Set<Long>> historySources) {
         this.host = host;
+        this.grants = grants;
         route = new ControlRoute(host, this::answerHere);
         stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
-        reporter = new Reporter(host, route, stalls, new AccessFollower(grants, route), historySources);
         gossip = new Gossip(host);
+        access = new AccessFollower(host, grants, route, gossip);
+        reporter = new Reporter(host, route, stalls, access, historySources);
         membership = new Membership(host, reporter::serversUp, gossip::isInTouch);
         reports = new ReportQueue(host.loop());
     }
@@ -62,6 +66,7 @@ public final class ClusterService {
         gossip.tick();
         route.tick();
         reporter.tick();
+        access.tick();
     }
 
     /** See {@link Bootstrap#foundIfAlone}. */
@@ -96,6 +101,9 @@ public final class ClusterService {
             reply.accept(failed(Failure.Code.INVALID, "grants need cluster version 3; run `meander upgrade`"));
         } else if (request.getAccess().hasReplacement() && !link.isAuthenticated()) {
             reply.accept(failed(Failure.Code.INVALID, "a cluster without credentials could enforce no grant"));
+        } else if (request.getAccess().hasNewerThan()) {
+            reply.accept(answered(ControlReply.newBuilder()
+                    .setAccess(grants.newerThan(request.getAccess().getNewerThan()))));
         } else if (request.hasOrders()) {
             execute(request.getOrders());
         } else if (request.getJoin().getCluster() != 0) {

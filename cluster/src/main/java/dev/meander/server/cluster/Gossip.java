@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Keeps the map fresh with no help from the control range, by pulling changes from three steady peers. One is the
@@ -50,6 +51,13 @@ final class Gossip {
     /** Whether some peer has answered lately. */
     boolean isInTouch() {
         return host.loop().nanos() < inTouchUntilNanos;
+    }
+
+    List<Server> peers() {
+        return peers.stream()
+                .map(peer -> host.map().server(peer.id))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     void tick() {

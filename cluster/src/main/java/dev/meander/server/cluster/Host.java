@@ -3,6 +3,7 @@ package dev.meander.server.cluster;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.config.NodeConfig;
@@ -106,6 +107,9 @@ public interface Host {
 
     /** While a bulk import runs, its writes are no reason for a range to split. */
     void setImporting(boolean importing);
+
+    /** The servers that hold replicas. */
+    ClusterQuorum holders();
 
     boolean leadsControl();
 

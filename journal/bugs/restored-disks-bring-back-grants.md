@@ -1,0 +1,11 @@
+# Revoked grants work again after all disks are restored (open)
+
+**Found by** a model reading the design. A model testing recovery also saw that `recover` ended all grants without a word.
+
+**Cause.** The grants are on the disks. Snapshots of one instant cannot be told from a loss of power, so no server can know of a later revocation.
+
+**What was done.** `recover` says that all grants are gone. A gateway that outlives the restore sees the table's revision fall, and logs both lists. The steps of a restore end with a look at the grants.
+
+**What was rejected.** Ending all grants whenever all servers restart in a barrier would lock applications out after a loss of power. A gateway that revokes again by itself would mend only the cases in which it is not restarted too.
+
+**Test.** `RevocationScenarioTest.itOutlastsARestoreOfAllDisks`, which is expected to fail.

@@ -1,0 +1,138 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.DropScenarios.begin;
+import static dev.meander.sim.DropScenarios.call;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Key;
+import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Calls;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.sim.world.Computer;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessReply;
+import dev.meander.wire.AccessRequest;
+import dev.meander.wire.AccessTable;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Message;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A grant is revoked while some servers and a gateway cannot reach the control range. */
+class RevocationScenarioTest {
+    private final Stage stage = new Stage(1, 9, Map.of());
+    private final SimClient gateway = stage.cluster.addClient(options -> options);
+    private final AccessGrants copy = new AccessGrants();
+    private final Calls admin = new Calls(stage.client.loop, stage.cluster.network.attach(stage.client.loop));
+
+    @BeforeEach
+    void grant() {
+        ask(AccessRequest.newBuilder()
+                .setReplacement(AccessTable.newBuilder()
+                        .setId(1)
+                        .addGrants(AccessGrant.newBuilder()
+                                .setName("fleet")
+                                .setDigest(ByteString.copyFrom(AccessGrants.digest("token")))
+                                .addLayers("bikes")
+                                .addRights(AccessGrant.Right.READ))));
+        renew();
+        assertThat(copy.bearerOf("token")).isNotNull();
+    }
+
+    @Test
+    void aServerHearsOfItFromItsPeersAndAGatewayFromThatServer() {
+        Computer server = others().getFirst();
+        stage.cluster.network.separate(List.of(server), control());
+        stage.cluster.network.separate(
+                List.of(gateway.computer),
+                Stream.concat(control().stream(), others().stream().skip(1)).toList());
+        compareAfter(10);
+        assertThat(copy.bearerOf("token")).isNotNull();
+        revoke();
+        compareAfter(10);
+        assertThat(copy.bearerOf("token")).isNull();
+        assertThat(ask(AccessRequest.newBuilder()).getOthersMayServe()).isFalse();
+    }
+
+    @Test
+    void theOperatorIsToldIfThoseThatLackItCanServeByThemselves() {
+        stage.cluster.network.separate(control(), others());
+        stage.world.runFor(30 * SECONDS);
+        revoke();
+        stage.world.runFor(10 * SECONDS);
+        assertThat(ask(AccessRequest.newBuilder()).getOthersMayServe()).isTrue();
+    }
+
+    @Test
+    void itOutlastsARestoreOfAllDisks() {
+        List<Machine> machines = stage.cluster.machines;
+        Map<Machine, DiskImage> disks = Maps.toMap(machines, machine -> machine.drive.image.copy());
+        revoke();
+        renew();
+        long revision = copy.table().getRevision();
+        machines.forEach(machine -> machine.stop(true));
+        disks.forEach(Machine::restore);
+        machines.forEach(Machine::start);
+        stage.rest();
+        renew();
+        assertThat(copy.table().getRevision())
+                .as("by which a gateway knows to warn")
+                .isLessThan(revision);
+        KnownIssue.shows(
+                "the revoked grant",
+                () -> assertThat(copy.bearerOf("token")).as("the revoked grant").isNull());
+    }
+
+    private List<Computer> control() {
+        return stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL)).stream()
+                .map(machine -> machine.computer)
+                .toList();
+    }
+
+    private List<Computer> others() {
+        return stage.cluster.machines.stream()
+                .map(machine -> machine.computer)
+                .filter(computer -> !control().contains(computer))
+                .toList();
+    }
+
+    private void revoke() {
+        ask(AccessRequest.newBuilder()
+                .setReplacement(AccessTable.newBuilder().setId(2).setReplaces(1)));
+    }
+
+    private void renew() {
+        var _ = begin(gateway, client -> client.renew(copy));
+        stage.world.runFor(5 * SECONDS);
+    }
+
+    private void compareAfter(int seconds) {
+        stage.world.runFor(seconds * SECONDS);
+        var _ = begin(gateway, client -> client.compare(copy));
+        stage.world.runFor(SECONDS);
+    }
+
+    private AccessReply ask(AccessRequest.Builder request) {
+        CompletableFuture<Message> reply = new CompletableFuture<>();
+        String leader = stage.leader(Key.CONTROL).computer.address();
+        Message.Builder message =
+                Message.newBuilder().setControl(ControlRequest.newBuilder().setAccess(request));
+        return call(stage, _ -> {
+                    admin.call(leader, message, 5 * SECONDS, reply::complete);
+                    return reply;
+                })
+                .join()
+                .getControlReply()
+                .getAccess();
+    }
+}
