@@ -17,3 +17,6 @@ the later descriptor. So the refusal tells the epoch.
 **Cost.** One byte a write, or five in a home that has been revived. Clients of 0.4.0 name no epoch, and get no such protection. Nor does the request that starts a drop.
 
 **Test.** `VersionClockScenarioTest.aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt`, which was an expected failure, and `aClientGoesOnWritingAfterAllDisksGoBackToBeforeARecovery`.
+
+**What it leaves out cannot happen.** Those cases, and two recoveries in one second, all need a request from before all disks went back to arrive afterwards. Every server has restarted by then. A client sends a request only on a link whose greeting has been answered,
+and never once its call has ended. So the request dies with that link, and a new server serves nothing of the rest of an old one (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`). The simulator's proxy greets the new server in its own name, which makes it a client that replays requests.

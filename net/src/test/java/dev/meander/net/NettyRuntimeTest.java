@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Protocol;
+import dev.meander.wire.Drop;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Write;
@@ -16,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -145,6 +148,25 @@ class NettyRuntimeTest {
         assertThat(refusal(port, Samples.frame(new byte[2000]))).contains("over the limit of 1024");
         assertThat(refusal(port, GREETING, flipped)).contains("checksum");
         assertThat(refusal(port, GREETING, Samples.frame(new byte[] {-1}))).contains("no valid message");
+        assertThat(server.received).isEmpty();
+    }
+
+    /** A client sends requests only once its greeting is answered. So none can reach a server that has restarted since. */
+    @Test
+    void theRestOfAnEarlierLinkIsNotServed() throws Exception {
+        int port = server.listen();
+        Message.Builder request = Message.newBuilder().setCall(3).setCluster(4);
+        for (Message late : List.of(
+                request.setWrite(WriteRequest.newBuilder()
+                                .addWrites(Write.newBuilder().setStamp(3)))
+                        .build(),
+                request.setDrop(Drop.newBuilder().setLayer("bikes").setStamp(3)).build())) {
+            byte[] frame = Samples.frame(late.toByteArray());
+            for (int from = 0; from < frame.length; from++) {
+                byte[] rest = Bytes.concat(Arrays.copyOfRange(frame, from, frame.length), frame, new byte[1024]);
+                assertThat(refusal(port, rest)).isNotEmpty();
+            }
+        }
         assertThat(server.received).isEmpty();
     }
 
