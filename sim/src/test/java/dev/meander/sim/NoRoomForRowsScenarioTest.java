@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ItemKey;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Clause;
@@ -17,10 +18,12 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Fetched;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One read from the disk fills all the memory that the indexes leave, so reads go one at a time, with pauses. */
@@ -49,12 +52,33 @@ class NoRoomForRowsScenarioTest {
         KnownIssue.shows("none has served this call", () -> assertServed(results));
     }
 
+    /** The pieces that one request reads push each other out before it looks at them. */
+    @Test
+    void manyGetsMakeProgressThoughTheirPiecesDoNotFitTogether() {
+        Stage stage = crammed(ALL_MEMORY);
+        stage.world.runFor(10 * SECONDS);
+        List<Fetched> refused = new ArrayList<>();
+        var _ = stage.cluster.network.tap((_, _, message) -> message.getFetchReply().getResultsList().stream()
+                .filter(Fetched::hasFailure)
+                .forEach(refused::add));
+
+        var found = stage.client.client.getAll(IntStream.range(0, 100)
+                .mapToObj(i -> ItemKey.of(bike(i).layer(), bike(i).id()))
+                .toList());
+        stage.cluster.await("the gets", 120, found::isDone);
+
+        assertThat(refused)
+                .extracting(fetched -> fetched.getFailure().getMessage())
+                .isEmpty();
+        assertThat(found.join())
+                .allMatch(result -> result.error() == null && result.value().isPresent());
+    }
+
     private static void assertServed(List<Result> results) {
         assertThat(results).extracting(Result::error).containsOnlyNulls();
     }
 
-    /** No item matches, so each request takes all its rounds. */
-    private static List<Result> searchStrips(long indexBytes, Duration timeout) {
+    private static Stage crammed(long indexBytes) {
         Stage stage = new Stage(1, 3, Map.of("memory.mb", "1", "reads.followers", "0"));
         for (int i = 0; i < 100; i++) {
             Edit edit = new Edit(bike(i), stage.town.place(), 40_000, Condition.NONE);
@@ -65,6 +89,12 @@ class NoRoomForRowsScenarioTest {
             server.drive.indexBytes = indexBytes;
             server.drive.syncNanos = 7 * MILLIS;
         }
+        return stage;
+    }
+
+    /** No item matches, so each request takes all its rounds. */
+    private static List<Result> searchStrips(long indexBytes, Duration timeout) {
+        Stage stage = crammed(indexBytes);
         SimClient reader = stage.cluster.addClient(options -> options.withTimeout(timeout));
         stage.world.runFor(10 * SECONDS);
 

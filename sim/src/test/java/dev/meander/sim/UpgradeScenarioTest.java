@@ -125,6 +125,25 @@ class UpgradeScenarioTest {
     }
 
     @Test
+    void aServerThatHasOnlyJustJoinedCounts() {
+        formAndRoll();
+        CompletableFuture<ControlReply> first = client.client.control(Rollout.UPGRADE);
+        cluster.await("the first reply", 11, first::isDone);
+        // So that the three have reported since.
+        world.runFor(SECONDS);
+        Machine leader = cluster.machines.stream()
+                .filter(machine -> machine.host().leadsControl())
+                .findFirst()
+                .orElseThrow();
+        cluster.startServers(1);
+        while (leader.host().roster().size() < 4) {
+            world.runFor(MILLIS / 10);
+        }
+
+        assertThat(upgrade()).contains("no cluster version after " + OLD.newest() + ": n4.");
+    }
+
+    @Test
     void aReportThatWasMadeBeforeTheRequestCountsForNothingHoweverLateItComes() {
         formAndRoll();
         Machine going = cluster.machines.stream()

@@ -41,6 +41,8 @@ final class Upgrade {
     }
 
     Message answer() {
+        // A server may have joined since the last tick.
+        roster.refresh();
         long now = host.loop().nanos();
         long silence = Timing.silence(host.map());
         askedNanos = now < lapsesNanos ? askedNanos : now;

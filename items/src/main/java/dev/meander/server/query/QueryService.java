@@ -362,7 +362,8 @@ public final class QueryService {
             Fetched.Builder fetched;
             if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
                 ranges.want(replica, Span.of(key));
-                if (ranges.wanted().size() == MAX_FETCH_KEYS) {
+                // If they have been read before, they do not fit in memory together.
+                if (ranges.wanted().size() == MAX_FETCH_KEYS || ranges.rounds() > 0) {
                     break;
                 }
                 continue;
