@@ -189,6 +189,50 @@ class FeedScenarioTest {
     }
 
     @Test
+    void aServerWithDamagedHistoryClaimsNoneOfARangeThatCameLater() {
+        Stage stage = twoCities(20, 9, NO_MERGES);
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(IN_PARIS, machines.subList(0, 3));
+        stage.place(IN_SYDNEY, machines.subList(3, 6));
+        Feed paris = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 10);
+        Feed lagging = paris.after(call(stage, paris).cursor());
+        stage.put(bike(0), PARIS);
+        damageHistoryOfSydney(stage);
+
+        stage.place(IN_PARIS, machines.subList(3, 6));
+        restartAll(stage);
+        assertThat(call(stage, lagging).changes()).hasSize(1);
+
+        // The next servers copy no gap from these.
+        stage.place(IN_PARIS, machines.subList(6, 9));
+        stage.world.runFor(20 * SECONDS);
+        assertThat(call(stage, lagging).changes()).hasSize(1);
+    }
+
+    @Test
+    void norDoesItRepeatThatOfARangeWhichComesBack() {
+        Stage stage = twoCities(21, 6, NO_MERGES);
+        List<Machine> machines = stage.cluster.machines;
+        stage.place(IN_PARIS, machines.subList(3, 6));
+        stage.place(IN_SYDNEY, machines.subList(3, 6));
+        Feed paris = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 10);
+        Feed lagging = paris.after(call(stage, paris).cursor());
+        stage.client.writeNow(new Edit(bike(0), PARIS, 300_000, Change.Condition.NONE));
+        stage.place(IN_PARIS, List.of(machines.get(0), machines.get(4), machines.get(5)));
+        damageHistoryOfSydney(stage);
+
+        stage.place(IN_PARIS, machines.subList(0, 3));
+        stage.world.runFor(20 * SECONDS);
+        restartAll(stage);
+        stage.place(IN_PARIS, machines.subList(3, 6));
+        stage.world.runFor(20 * SECONDS);
+        assertThat(call(stage, lagging).changes()).hasSize(1);
+
+        machines.subList(0, 4).forEach(machine -> machine.drive.image.loseHistory());
+        assertThatThrownBy(() -> call(stage, lagging)).hasMessageContaining("no server has the history");
+    }
+
+    @Test
     void aLayerIsRecordedOnlyWhileItIsReadAndNoCursorPassesTheTimeBetween() {
         Stage stage = twoCities(4, 3, Map.of("history.retention-ms", "5000"));
         bounce(stage, 2);
@@ -541,6 +585,18 @@ class FeedScenarioTest {
         if (Barriers.isInForce(stage.cluster.rangeOf(IN_PARIS))) {
             new BarrierCommands(stage.cluster).end(0);
         }
+    }
+
+    /** Each of its servers finds that a new block is damaged. */
+    private static void damageHistoryOfSydney(Stage stage) {
+        Feed lagging = BIKES.after(call(stage, BIKES).cursor());
+        stage.put(bike(1), SYDNEY);
+        stage.world.runFor(5 * SECONDS);
+        restartAll(stage);
+        stage.cluster
+                .holders(stage.cluster.rangeOf(IN_SYDNEY))
+                .forEach(machine -> machine.drive.image.damageHistory(1));
+        assertThatThrownBy(() -> call(stage, lagging)).hasMessageContaining("no server has the history");
     }
 
     private static void restartAll(Stage stage) {

@@ -144,15 +144,23 @@ final class Extent {
         if (isFirst() || last <= request.getAfter()) {
             return;
         }
+        SpanSet unrecorded = new SpanSet(List.of(part));
         for (Tenure tenure : replicas.history.coverage().current(part)) {
+            Span span = Wire.span(tenure.getSpan());
+            unrecorded.remove(span);
             if (tenure.getFrom() <= request.getAfter()) {
-                keys.add(Wire.span(tenure.getSpan()));
+                keys.add(span);
             } else {
-                HistoryReply.Miss.Builder miss = miss(Wire.span(tenure.getSpan()));
-                miss.setLacking(true).setHasFrom(tenure.getFrom()).addAllHolders(tenure.getEarlierList());
-                Wire.replicas(replica.descriptor().getMembers()).forEach(member -> miss.addHolders(Ids.nodeOf(member)));
+                lack(replica, span, tenure.getFrom(), tenure.getEarlierList());
             }
         }
+        unrecorded.spans().forEach(span -> lack(replica, span, last, List.of()));
+    }
+
+    private void lack(Replica replica, Span span, long until, List<Long> earlier) {
+        HistoryReply.Miss.Builder miss =
+                miss(span).setLacking(true).setHasFrom(until).addAllHolders(earlier);
+        Wire.replicas(replica.descriptor().getMembers()).forEach(member -> miss.addHolders(Ids.nodeOf(member)));
     }
 
     private void addPast(Span span) {

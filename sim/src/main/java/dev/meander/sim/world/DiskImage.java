@@ -1,5 +1,6 @@
 package dev.meander.sim.world;
 
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -139,6 +140,13 @@ public final class DiskImage implements Changes.Target {
     /** The history file decays. */
     public void loseHistory() {
         history.clear();
+    }
+
+    /** One piece of it decays, which lies so far from its start (0) to its end (1). */
+    public void damageHistory(double place) {
+        if (!history.isEmpty()) {
+            history.remove(Iterables.get(history.keySet(), (int) (place * (history.size() - 1))));
+        }
     }
 
     byte[] readHistory(long offset, int length) {

@@ -1,10 +1,13 @@
 package dev.meander.server.range.history;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.HistoryCoverage;
@@ -15,13 +18,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * For which keys and times this server's history is whole. A <em>tenure</em> begins with the snapshot that brings some
- * keys, and ends when their replica is removed or jumps to another snapshot. Splits and merges change nothing here.
- * History that has been copied from another server counts as a tenure that has ended.
+ * For which keys and times this server's history is whole. A <em>tenure</em> begins when a replica brings some keys,
+ * and ends when that is removed or jumps to a snapshot. Splits and merges change nothing here. History that has been
+ * copied from another server counts as a tenure that has ended. Where no tenure is on record, the server has no history.
  */
 public final class Coverage {
-    /** By key, for all ground: the tenure of the replica that is here, if there is one. Its own span may be wider. */
+    /** By key: the tenures of the replicas that are here, without spans. */
     private final RangeMap<Key, Tenure> current = TreeRangeMap.create();
+
+    /** Likewise those that were saved, until their replicas are loaded. */
+    private final RangeMap<Key, Tenure> loaded = TreeRangeMap.create();
 
     private final List<Tenure> ended = new ArrayList<>();
     private long trimmed;
@@ -38,7 +44,18 @@ public final class Coverage {
         trimmed = saved.getTrimmed();
         outdated = saved.getOutdated();
         savedOffset = saved.getOffset();
-        keep(saved.getTenuresList());
+        if (!saved.getExplicit()) {
+            loaded.put(rangeOf(Span.GROUND), Tenure.getDefaultInstance());
+        }
+        for (Tenure tenure : saved.getTenuresList()) {
+            if (tenure.getTo() == 0) {
+                loaded.put(
+                        rangeOf(Wire.span(tenure.getSpan())),
+                        tenure.toBuilder().clearSpan().build());
+            } else {
+                ended.add(tenure);
+            }
+        }
     }
 
     /** No history up to this time is kept. */
@@ -60,7 +77,7 @@ public final class Coverage {
         outdated = Math.max(outdated, time);
     }
 
-    /** The tenures that make up these keys, which must be a replica's. Each is cut to what is left of it. */
+    /** The tenures of the replicas that have these keys now. Each is cut to what is left of it. */
     public List<Tenure> current(Span keys) {
         List<Tenure> tenures = new ArrayList<>();
         current.subRangeMap(rangeOf(keys))
@@ -78,23 +95,33 @@ public final class Coverage {
                 .toList();
     }
 
-    /** Returns whether anything has changed, as do those below. */
-    boolean begin(RangeDescriptor range, long time) {
-        if (time > trimmed) {
-            tenuresBegun++;
-            Tenure.Builder tenure = Tenure.newBuilder().setFrom(time);
-            Wire.replicas(range.getMembers()).forEach(member -> tenure.addEarlier(Ids.nodeOf(member)));
-            current.put(rangeOf(Wire.span(range)), tenure.build());
-        }
-        return time > trimmed;
+    /** A replica that has applied the records up to that time is loaded. Keys without a saved tenure begin one. */
+    void resume(RangeDescriptor range, long time) {
+        Range<Key> keys = rangeOf(Wire.span(range));
+        begin(range, time);
+        current.putAll(loaded.subRangeMap(keys));
+        loaded.remove(keys);
     }
 
-    boolean end(Span span, long time) {
-        return time > trimmed
-                && ended.addAll(current(span).stream()
-                        .filter(tenure -> tenure.getFrom() <= time)
-                        .map(tenure -> tenure.toBuilder().setTo(time).build())
-                        .toList());
+    /** Begins a tenure for those of the range's keys that have none. Returns whether there are any. */
+    @CanIgnoreReturnValue
+    boolean begin(RangeDescriptor range, long time) {
+        SpanSet keys = new SpanSet(List.of(Wire.span(range)));
+        current(Wire.span(range)).forEach(tenure -> keys.remove(Wire.span(tenure.getSpan())));
+        Tenure.Builder tenure = Tenure.newBuilder().setFrom(time);
+        Wire.replicas(range.getMembers()).forEach(member -> tenure.addEarlier(Ids.nodeOf(member)));
+        for (Span span : keys.spans()) {
+            current.putCoalescing(rangeOf(span), time == 0 ? Tenure.getDefaultInstance() : tenure.build());
+            tenuresBegun += time > trimmed ? 1 : 0;
+        }
+        return !keys.isEmpty();
+    }
+
+    void end(Span span, long time) {
+        current(span).stream()
+                .filter(tenure -> time > trimmed && tenure.getFrom() <= time)
+                .forEach(tenure -> ended.add(tenure.toBuilder().setTo(time).build()));
+        current.remove(rangeOf(span));
     }
 
     void add(Span span, long after, long through) {
@@ -128,30 +155,23 @@ public final class Coverage {
         return changed;
     }
 
-    /** Also forgets the tenures that say nothing about the time since the trim. */
+    /** Also forgets the tenures whose records are gone, and how those began that are older than the retention. */
     HistoryCoverage.Builder save() {
-        List<Tenure> needed = all().filter(tenure -> latest(tenure) > trimmed).toList();
-        keep(needed);
+        ended.removeIf(tenure -> tenure.getTo() <= trimmed);
+        ImmutableMap.copyOf(current.asMapOfRanges()).forEach((keys, tenure) -> {
+            if (tenure.getFrom() <= outdated) {
+                current.putCoalescing(keys, Tenure.getDefaultInstance());
+            }
+        });
         return HistoryCoverage.newBuilder()
+                .setExplicit(true)
                 .setTrimmed(trimmed)
                 .setOutdated(outdated)
-                .addAllTenures(needed);
+                .addAllTenures(all().toList());
     }
 
     private Stream<Tenure> all() {
         return Stream.concat(current(Span.GROUND).stream(), ended.stream());
-    }
-
-    private void keep(List<Tenure> tenures) {
-        ended.clear();
-        current.put(rangeOf(Span.GROUND), Tenure.getDefaultInstance());
-        for (Tenure tenure : tenures) {
-            if (tenure.getTo() == 0) {
-                current.put(rangeOf(Wire.span(tenure.getSpan())), tenure);
-            } else {
-                ended.add(tenure);
-            }
-        }
     }
 
     private Tenure cut(Tenure tenure, Span keys) {

@@ -166,7 +166,12 @@ public final class HistoryLog implements RangeHistory.Log {
         });
     }
 
-    /** A snapshot has brought these keys, as of that time. */
+    /** At the start, for each replica, which has applied the records up to that time. */
+    public void loaded(RangeDescriptor range, long time) {
+        coverage.resume(range, time);
+    }
+
+    /** A new replica, or a snapshot, has brought these keys as of that time. */
     public void acquired(RangeDescriptor range, long time, Changes changes) {
         if (coverage.begin(range, time)) {
             saveCoverage(changes);
@@ -175,10 +180,9 @@ public final class HistoryLog implements RangeHistory.Log {
 
     /** The replica of these keys is given up, having applied the records up to that time. */
     public void released(Span span, long time, Changes changes) {
-        if (coverage.end(span, time)) {
-            save(changes);
-            saveCoverage(changes);
-        }
+        coverage.end(span, time);
+        save(changes);
+        saveCoverage(changes);
     }
 
     /** How much to copy from another server at a time. */

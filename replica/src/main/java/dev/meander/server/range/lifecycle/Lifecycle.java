@@ -67,6 +67,11 @@ public final class Lifecycle {
                 && table.wasRemoved(record.getRange().getId(), record.getReplica());
         Replica replica = new Replica(parts, record, state, sealed ? Status.SEALED : status);
         table.add(replica);
+        if (status == Status.UNSAVED) {
+            beginTenure(record.getRange(), state, null);
+        } else if (replica.kind() == RangeKind.GROUND) {
+            history.loaded(record.getRange(), state.history().lastTime());
+        }
         rollback.replicaAdded(replica.descriptor().getMembers());
         parts.host().stir(replica);
         services.map().learn(replica.hint());
@@ -243,6 +248,11 @@ public final class Lifecycle {
     /** Removes the replica but not its rows. */
     void retire(Replica replica) {
         endTenure(replica);
+        absorb(replica);
+    }
+
+    /** Removes the replica but neither its rows nor its tenure, which a neighbour takes over. */
+    void absorb(Replica replica) {
         replica.status = Status.REMOVED;
         table.remove(replica);
         residency.cancel(replica);
@@ -250,7 +260,7 @@ public final class Lifecycle {
         replica.resign();
     }
 
-    /** A snapshot gives the range this state, without the history that has led to it. */
+    /** The range gets this state, without the history that has led to it. */
     public void beginTenure(RangeDescriptor range, RangeState state, @Nullable Replica replaced) {
         if (replaced != null) {
             endTenure(replaced);

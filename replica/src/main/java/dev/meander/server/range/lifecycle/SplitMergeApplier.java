@@ -97,7 +97,7 @@ public final class SplitMergeApplier {
         if (left.raft().isLeader()) {
             LOG.info("range {} absorbs range {}", left.id(), right.id());
         }
-        lifecycle.retire(right);
+        lifecycle.absorb(right);
         left.describe(merged);
         RangeState state = states.create(left.span(), meta);
         if (left.state().resident() && right.state().resident()) {
