@@ -33,12 +33,13 @@ final class ChangesCommand extends FollowCommand {
     private boolean follow;
 
     @Override
-    void follow() throws IOException, InterruptedException {
+    void follow(CursorPrinter out) throws IOException, InterruptedException {
+        String cursor = out.cursor();
         Feed feed = feed().slice(slice).waitUpTo(follow ? WAIT : Duration.ZERO);
         try (MeanderClient client = cluster.connect()) {
             ChangePage page =
                     client.changes(cursor != null ? feed.after(cursor) : snapshot ? feed.beforeSnapshot() : feed);
-            for (print(page); follow || page.more(); print(page)) {
+            for (print(page, out); follow || page.more(); print(page, out)) {
                 page = next(client, feed.after(page.cursor()));
             }
         }
@@ -65,7 +66,7 @@ final class ChangesCommand extends FollowCommand {
         }
     }
 
-    private void print(ChangePage page) {
+    private void print(ChangePage page, CursorPrinter out) {
         Bytes lines = new Bytes();
         ChangesJson encoder = new ChangesJson(lines);
         for (ItemChange change : page.changes()) {
@@ -76,7 +77,8 @@ final class ChangesCommand extends FollowCommand {
             }
             lines.add('\n');
         }
-        print(lines, page.cursor());
+        out.print(lines.take(), page.cursor());
+        out.save(page.cursor());
     }
 
     private static String describe(ItemChange change) {

@@ -1,13 +1,8 @@
 package dev.meander.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
-import dev.meander.files.Durable;
-import dev.meander.gateway.common.Bytes;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,8 +21,7 @@ abstract class FollowCommand extends ClientCommand {
     List<String> layers = new ArrayList<>();
 
     @Option(names = "--cursor", description = "Go on from this cursor.")
-    @Nullable
-    String cursor;
+    private @Nullable String cursor;
 
     @Option(
             names = "--cursor-file",
@@ -35,35 +29,17 @@ abstract class FollowCommand extends ClientCommand {
             description = "Go on from the cursor in this file, if it exists, and keep it current.")
     private @Nullable Path cursorFile;
 
-    abstract void follow() throws IOException, InterruptedException;
+    abstract void follow(CursorPrinter out) throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
         if (cursorFile != null && Files.exists(cursorFile)) {
             cursor = Files.readString(cursorFile).strip();
         }
-        try {
-            follow();
-        } finally {
-            if (cursor != null && cursorFile == null) {
-                terminal().say("To go on: --cursor " + cursor);
-            }
+        try (CursorPrinter out = new CursorPrinter(terminal(), cursorFile, cursor)) {
+            follow(out);
         }
         return Exit.OK;
-    }
-
-    /** The cursor is saved last, so a crash may repeat a page but never loses one. */
-    final void print(Bytes lines, String next) {
-        terminal().write(lines.take());
-        terminal().flush();
-        cursor = next;
-        if (cursorFile != null) {
-            try {
-                Durable.replace(cursorFile, (cursor + "\n").getBytes(UTF_8));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
     }
 
     /** Waits a moment if the failure may pass, and otherwise throws it. */

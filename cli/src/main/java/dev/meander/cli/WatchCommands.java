@@ -37,18 +37,19 @@ final class WatchCommands {
         abstract Watch watch() throws IOException;
 
         @Override
-        final void follow() throws IOException, InterruptedException {
+        final void follow(CursorPrinter out) throws IOException, InterruptedException {
             if (limit < 0) {
                 throw new IllegalArgumentException("the limit must be 0 or more");
             }
             Watch watch = watch();
             try (MeanderClient client = cluster.connect()) {
-                for (String given = cursor; ; ) {
+                for (String given = out.cursor(); ; ) {
+                    String cursor = out.cursor();
                     try {
-                        client.watch(cursor == null ? watch : watch.after(cursor), this::print);
+                        client.watch(cursor == null ? watch : watch.after(cursor), page -> print(watch, page, out));
                         return;
                     } catch (MeanderException e) {
-                        if (Objects.equals(cursor, given)) {
+                        if (Objects.equals(out.cursor(), given)) {
                             throw e;
                         }
                         waitOut(e);
@@ -62,7 +63,10 @@ final class WatchCommands {
         }
 
         /** False once it has had enough. */
-        private boolean print(WatchPage page) {
+        private boolean print(Watch watch, WatchPage page, CursorPrinter out) {
+            if (out.cursor() == null) {
+                out.save(watch.cursorBefore(page));
+            }
             Bytes lines = new Bytes();
             EventsJson encoder = new EventsJson(lines, true, numericIds);
             for (WatchEvent event : page.events()) {
@@ -72,12 +76,13 @@ final class WatchCommands {
                     lines.add(line(event));
                 }
                 lines.add('\n');
+                out.print(lines.take(), event.cursor());
                 if (event.type() == WatchEvent.Type.READY ? limit == 0 : ++printed == limit) {
-                    print(lines, event.cursor());
+                    out.save(event.cursor());
                     return false;
                 }
             }
-            print(lines, page.cursor());
+            out.save(page.cursor());
             return true;
         }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.feed.WatchSpec;
+import dev.meander.client.internal.feed.Watches;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,14 @@ public final class Watch {
     /** Goes on from the cursor of an event or a page of the same watch, through any client. Ready comes again once it has caught up. */
     public Watch after(String cursor) {
         return new Watch(spec, requireNonNull(cursor));
+    }
+
+    /**
+     * The cursor before the first page of a call that had none. A caller that saves it before it applies that page need never
+     * start again into an empty copy.
+     */
+    public String cursorBefore(WatchPage first) {
+        return Watches.beforeListing(spec, first.events().get(0).cursor());
     }
 
     /** None means all. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.meander.client.Feed;
+import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.Pages;
 import dev.meander.client.Search;
@@ -29,6 +30,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,6 +95,61 @@ class WatchScenarioTest {
 
         watchers.forEach(watcher -> assertThat(watcher.catchUp()).isNull());
         assertThat(stage.finish()).containsKeys("watch.resumed", "watch.resumed-while-listing");
+    }
+
+    @Test
+    void fencesThatAreChangedInTheMiddleOfMovesLoseNoEvent() {
+        Stage stage = threeRanges(13, 6);
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 10 * MILLIS);
+        IntStream.range(0, 20).forEach(number -> stage.put(bike(number), ORLY));
+        Watching.Terms docks = fences(new Area.Circle(PARIS, 9), new Area.Circle(ORLY, 9));
+        List<Watcher> calls = new ArrayList<>(List.of(watch(stage, stage.client, docks)));
+
+        for (int i = 0; i < 10; i++) {
+            for (int number = 0; number < 20; number++) {
+                Edit move = Edit.put(bike(number), i % 2 == 0 ? PARIS : ORLY);
+                stage.world.after(1 + number * 4L * MILLIS, () -> stage.client.write(List.of(move), _ -> {}));
+            }
+            stage.world.runFor(i * 7L * MILLIS);
+            Watcher second = watch(stage, stage.client, docks);
+            assertThat(calls.getLast().catchUp()).isNull();
+            calls.add(second);
+            stage.world.runFor(SECONDS);
+        }
+
+        assertThat(calls.getLast().catchUp()).isNull();
+        assertThat(calls.stream()
+                        .flatMap(call -> call.given.events.stream())
+                        .map(event -> event.fence() + " " + event.id() + " " + event.version())
+                        .distinct()
+                        .count())
+                .isEqualTo(2 * 10 * 20);
+    }
+
+    @Test
+    void aCallerThatResumesFromAnyEarlierCursorEndsWithWhatASearchFinds() {
+        Stage stage = threeRanges(14, 3);
+        IntStream.range(0, 6).forEach(number -> stage.put(bike(number), PARIS));
+        Watch watch = Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5).layers("bikes"));
+        WatchPage first = next(stage, stage.client.client.watch(watch));
+        stage.put(bike(0), SYDNEY);
+        stage.client.writeNow(new Edit(bike(3), null, 0, Change.Condition.NONE));
+        List.of(ORLY, PARIS).forEach(place -> stage.put(bike(4), place));
+        stage.put(bike(5), ORLY);
+
+        List<String> cursors = new ArrayList<>(Lists.transform(first.events(), WatchEvent::cursor));
+        cursors.add(watch.cursorBefore(first));
+        for (String cursor : cursors) {
+            List<WatchEvent> events = new ArrayList<>(first.events());
+            Pages<WatchPage> resumed = stage.client.client.watch(watch.after(cursor));
+            do {
+                events.addAll(next(stage, resumed).events());
+            } while (events.getLast().type() != WatchEvent.Type.READY);
+
+            Map<String, Item> copy = new HashMap<>();
+            events.forEach(event -> copy.compute(event.id(), (_, _) -> event.item()));
+            assertThat(copy).containsOnlyKeys(bike(1).id(), bike(2).id(), bike(4).id());
+        }
     }
 
     @Test

@@ -100,8 +100,13 @@ final class WatchRules {
         boolean inside = track.isEmpty()
                 ? fenced && !isInsideAfter(event)
                 : isInsideAfter(track.lastEntry().getValue());
+        // A watch that is resumed in its listing cannot know which of the rest its caller has had.
+        boolean needsNoEnter = opened == Life.NEVER
+                && !call.equals(calls.getFirst().call())
+                && !isInsideAfter(event)
+                && track.values().stream().noneMatch(WatchRules::isInsideAfter);
         if (track.ceilingKey(rank) != null
-                || inside == event.type().equals("enter")
+                || (inside == event.type().equals("enter") && (fenced || !needsNoEnter))
                 || (fenced && event.type().equals("update"))) {
             verdicts.violated(
                     WATCH, call.end(), event + " came after " + track.lastEntry() + " in watch " + watch.id());

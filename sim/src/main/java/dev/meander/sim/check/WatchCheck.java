@@ -60,9 +60,10 @@ final class WatchCheck {
     private void checkEach() {
         WatchEvent last = null;
         for (WatchEvent event : given) {
-            boolean inside = last == null
-                    ? ofFences && event.type() == WatchEvent.Type.LEAVE
-                    : last.type() != WatchEvent.Type.LEAVE;
+            boolean inside = watch.unlistedLeaves.contains(event)
+                    || (last == null
+                            ? ofFences && event.type() == WatchEvent.Type.LEAVE
+                            : last.type() != WatchEvent.Type.LEAVE);
             if (inside == (event.type() == WatchEvent.Type.ENTER)
                     || (last != null && !isAfter(event, last.version()))) {
                 throw violation("watch: once and in order", event + " follows " + last);

@@ -5,9 +5,11 @@ import dev.meander.client.Item;
 import dev.meander.client.WatchEvent;
 import dev.meander.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What one watch has given, through all its resumptions. */
 public final class Watching {
@@ -26,14 +28,30 @@ public final class Watching {
     public final Terms terms;
     public final List<WatchEvent> events = new ArrayList<>();
 
+    /** The leaves that it gave after a resumption, for names that it had yet to list. They need no enter. */
+    final Set<WatchEvent> unlistedLeaves = new HashSet<>();
+
     /** When it was first ready. */
     long opened = Long.MAX_VALUE;
 
     /** It is owed every write that was acknowledged before this. */
     long caughtUp;
 
+    private final Set<Name> entered = new HashSet<>();
+
     Watching(Terms terms) {
         this.terms = terms;
+    }
+
+    /** @param resumed whether its call had a cursor */
+    public void add(WatchEvent event, boolean resumed) {
+        Name name = new Name(event.layer(), event.id());
+        if (event.type() != WatchEvent.Type.LEAVE) {
+            entered.add(name);
+        } else if (resumed && !hasBeenReady() && !entered.contains(name)) {
+            unlistedLeaves.add(event);
+        }
+        events.add(event);
     }
 
     /** A call that began at that time has given its ready. Returns the search that its events so far must pass for. */

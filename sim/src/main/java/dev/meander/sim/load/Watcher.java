@@ -120,6 +120,7 @@ public final class Watcher {
     private final class Call {
         final SimClient client = world.pick(clients);
         final long began = world.now();
+        final boolean resumed = cursor != null;
         final boolean current;
         final double quitting;
         final Runnable onEnd;
@@ -161,7 +162,7 @@ public final class Watcher {
                         + event.type().label());
                 cursor = event.cursor();
                 if (event.type() != WatchEvent.Type.READY) {
-                    given.events.add(event);
+                    given.add(event, resumed);
                 } else if (current || !given.hasBeenReady()) {
                     ready = true;
                     Read shown = given.ready(began, world.now());

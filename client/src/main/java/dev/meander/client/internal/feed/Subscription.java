@@ -38,6 +38,9 @@ final class Subscription {
     /** The events up to here were given before the watch was resumed. */
     private final FeedPosition resumed;
 
+    /** Its caller may have had later events than its cursor's, and so hold items that are yet to be listed. */
+    private final boolean hadCursor;
+
     /** It has taken all records up to this time. */
     private long time;
 
@@ -46,7 +49,8 @@ final class Subscription {
 
     private @Nullable Listing listing;
 
-    Subscription(Scope scope, WatchSpec watch, FeedPosition.Builder position, Outbox outbox) {
+    Subscription(Scope scope, WatchSpec watch, FeedPosition.Builder position, boolean hadCursor, Outbox outbox) {
+        this.hadCursor = hadCursor;
         this.scope = scope;
         this.watch = watch;
         this.position = position;
@@ -147,7 +151,7 @@ final class Subscription {
         Listing rows = listing;
         if (time < goal) {
             scope.renew();
-        } else if (rows == null || rows.isSettled()) {
+        } else if (hasEndedMoves() && (rows == null || rows.isSettled())) {
             moveTo(time);
             if (rows != null) {
                 rows.forEach((name, item) -> {
@@ -162,12 +166,20 @@ final class Subscription {
         } else if (scope.nanosLeft() <= 0) {
             scope.fail(Errors.onLoop(
                     ErrorCode.UNAVAILABLE,
-                    "a watch cannot begin while an earlier move within its area waits for its home"));
+                    "a watch cannot be ready while an earlier move within its area waits for its home"));
         }
     }
 
+    /**
+     * Other fences that began before this call see no earlier put, and so cannot give its enter. This one gives them all before its
+     * ready, at which it may be ended. A search's successor lists such items instead.
+     */
+    private boolean hasEndedMoves() {
+        return watch.search() != null || crossings.replayFrom(time) >= goal;
+    }
+
     private void crossed(WatchEvent.Type type, int zone, SharedRecord record) {
-        if (listing != null && listing.isToList(record.name())) {
+        if (listing != null && listing.isToList(record.name()) && !(hadCursor && type == WatchEvent.Type.LEAVE)) {
             if (type != WatchEvent.Type.LEAVE) {
                 listing.add(record.name(), record.item());
             }

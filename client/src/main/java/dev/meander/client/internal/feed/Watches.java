@@ -1,5 +1,6 @@
 package dev.meander.client.internal.feed;
 
+import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Watch;
@@ -27,6 +28,15 @@ public final class Watches implements SharedReader.Pool {
     private long nextStartNanos;
     private int count;
 
+    /** The cursor of a watch's first event, with nothing listed yet. */
+    public static String beforeListing(WatchSpec watch, String first) {
+        FeedPosition.Builder position = FeedCursor.parse(first, watch);
+        if (position.getWatch().hasListed()) {
+            position.getWatchBuilder().setListed(ByteString.EMPTY);
+        }
+        return FeedCursor.text(position.build());
+    }
+
     /** The watch lasts until its scope ends. */
     public void start(Scope scope, WatchSpec watch, @Nullable String cursor, PageQueue<WatchPage> pages) {
         FeedPosition.Builder position;
@@ -45,7 +55,10 @@ public final class Watches implements SharedReader.Pool {
         count++;
         scope.onRelease(() -> count--);
         scope.giveUpPlace();
-        LongConsumer subscribe = newest -> subscribe(scope, watch, position, newest, pages);
+        LongConsumer subscribe = newest -> subscribe(
+                new Subscription(scope, watch, position, cursor != null, new Outbox(scope, pages, budget)),
+                newest,
+                pages);
         Runnable begin = () -> begin(scope, watch, position, subscribe);
         long now = scope.cluster.loop.nanos();
         nextStartNanos = Math.max(now, nextStartNanos + START_NANOS);
@@ -68,9 +81,8 @@ public final class Watches implements SharedReader.Pool {
         }
     }
 
-    private void subscribe(
-            Scope scope, WatchSpec watch, FeedPosition.Builder position, long newest, PageQueue<WatchPage> pages) {
-        Subscription subscription = new Subscription(scope, watch, position, new Outbox(scope, pages, budget));
+    private void subscribe(Subscription subscription, long newest, PageQueue<WatchPage> pages) {
+        Scope scope = subscription.scope;
         scope.onRelease(() -> suspended.remove(subscription));
         pages.onAwaited(() -> scope.cluster.loop.execute(() -> {
             subscription.deliver(scope.cluster.loop.nanos());
