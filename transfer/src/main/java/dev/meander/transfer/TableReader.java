@@ -84,7 +84,7 @@ final class TableReader {
                             columns,
                             padded ? cells.stream().map(String::strip).toList() : cells,
                             true);
-                    if (row != null && totals.isTotal(row)) {
+                    if (row != null && totals.isTotal(row) && !hasLayer(cells, columns)) {
                         rows.reject(
                                 line, "this is a row of totals, whose position is the sum of the others; delete it");
                     } else if (row != null) {
@@ -160,6 +160,12 @@ final class TableReader {
             }
         }
         return false;
+    }
+
+    /** Every row of an export has one, and a row of totals has none. */
+    private static boolean hasLayer(List<String> cells, Columns columns) {
+        Columns.Place layer = columns.place("layer");
+        return layer != null && !layer.text(cells).isEmpty();
     }
 
     /** The sums of the coordinates so far. */

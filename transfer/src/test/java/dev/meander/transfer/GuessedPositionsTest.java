@@ -244,6 +244,13 @@ class GuessedPositionsTest {
     }
 
     @Test
+    void noRowOfAnExportIsOneOfTotals() {
+        assertThat(read("layer,id,lat,lon,value\nl,a,1,2,\nl,b,3,4,\nl,Total,4,6,\n")
+                        .cleanIds())
+                .hasSize(3);
+    }
+
+    @Test
     void theCellsOfBadRowsTellWhatAColumnIsToo() {
         assertThat(read("id,lat,lon,size\na,1,2,S\nb,,,M\n").items()).containsExactly("default/a 1.0 2.0 ");
     }
