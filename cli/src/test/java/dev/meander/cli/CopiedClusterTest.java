@@ -3,7 +3,11 @@ package dev.meander.cli;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.client.MeanderClient;
+import dev.meander.client.MeanderException;
+import dev.meander.launch.ClusterOptions;
 import dev.meander.launch.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +15,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** A copy of a local cluster's folder has its ids, addresses and pids. */
 class CopiedClusterTest {
@@ -59,6 +65,21 @@ class CopiedClusterTest {
         meander("cluster", "start", "--dir", copy).ok();
         on(city.dir(), "drop", "bikes").exits(Exit.UNAVAILABLE, CLASH + copy);
         assertHasTheBike(copy);
+    }
+
+    @Test
+    void aCommandThatIsRunningWhenACopyStartsDoesNotReachThat() throws Exception {
+        ClusterOptions options =
+                CommandLine.populateCommand(new ClusterOptions(), "--cluster=" + city.dir(), "--timeout=3");
+        try (MeanderClient running = options.connect()) {
+            city.stop();
+            Path copy = folder("copy");
+            PathUtils.copyDirectory(city.dir(), copy);
+            LocalCluster.open(copy).start();
+
+            assertThatThrownBy(() -> running.dropLayer("bikes")).isInstanceOf(MeanderException.class);
+            assertHasTheBike(copy);
+        }
     }
 
     @Test

@@ -67,6 +67,8 @@ public final class ClusterOptions {
     }
 
     public Security security() {
-        return credentials == null ? Security.none() : Security.load(credentials);
+        Security security = credentials == null ? Security.none() : Security.load(credentials);
+        return local().map(cluster -> security.withPeerCheck(cluster.peerCheck()))
+                .orElse(security);
     }
 }

@@ -6,6 +6,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.net.Security;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -229,7 +231,12 @@ public final class LocalCluster {
 
     /** A new client, which the caller closes. */
     public MeanderClient connect() {
-        return MeanderClient.connect(clientOptions());
+        return MeanderClient.connect(clientOptions(), Security.none().withPeerCheck(peerCheck()));
+    }
+
+    /** Names a copy of the folder that runs in its place. A client cannot tell the two apart, so it asks at each connection. */
+    Supplier<Optional<String>> peerCheck() {
+        return processes.watchForCopy(read());
     }
 
     /**

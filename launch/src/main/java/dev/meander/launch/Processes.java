@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Starts, finds and ends the processes of a local cluster. */
 final class Processes {
@@ -62,6 +63,16 @@ final class Processes {
                 .findAny()
                 .map(copy -> "another copy of this cluster runs in " + copy + ", at the same addresses. To stop that"
                         + " one: meander cluster stop --dir " + copy);
+    }
+
+    /** For repeated questions, from any thread. No copy starts beside a process of this folder, so none is sought while one lives. */
+    Supplier<Optional<String>> watchForCopy(ClusterFile first) {
+        return () -> {
+            ClusterFile file = LocalCluster.exists(dir) ? ClusterFile.read(dir) : first;
+            return file.names().stream().anyMatch(name -> find(file, name).isPresent())
+                    ? Optional.empty()
+                    : clashWithCopy(file);
+        };
     }
 
     /** The folder that the process was started on, if that is not this one and still holds this cluster and that process. */

@@ -28,6 +28,7 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -43,15 +44,26 @@ public final class Security {
     private final @Nullable SslContext dialling;
     private final byte[] token;
     private final @Nullable Serving serving;
+    private final Supplier<Optional<String>> peerCheck;
 
     /** Browsers would prompt for a certificate if asked for one, so the gateway's context does not ask. */
     private record Serving(SslContext links, SslContext gateway, Multimap<Access, byte[]> tokenDigests) {}
 
     private Security(boolean anyAddress, @Nullable SslContext dialling, byte[] token, @Nullable Serving serving) {
+        this(anyAddress, dialling, token, serving, Optional::empty);
+    }
+
+    private Security(
+            boolean anyAddress,
+            @Nullable SslContext dialling,
+            byte[] token,
+            @Nullable Serving serving,
+            Supplier<Optional<String>> peerCheck) {
         this.anyAddress = anyAddress;
         this.dialling = dialling;
         this.token = token;
         this.serving = serving;
+        this.peerCheck = peerCheck;
     }
 
     /** No TLS and no tokens. Listens on loopback only. */
@@ -95,6 +107,11 @@ public final class Security {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the credentials in " + folder + ": " + e, e);
         }
+    }
+
+    /** The check runs whenever a dialled link has connected, before anything is sent. If it gives a reason, the link is closed. */
+    public Security withPeerCheck(Supplier<Optional<String>> check) {
+        return new Security(anyAddress, dialling, token, serving, check);
     }
 
     /** Resolves {@code host:port}, and throws {@link IllegalArgumentException} if listening there would be unsafe. */
@@ -152,6 +169,10 @@ public final class Security {
 
     byte[] token() {
         return token;
+    }
+
+    Optional<String> whyWrongPeer() {
+        return peerCheck.get();
     }
 
     void secureDialled(Channel channel) {
