@@ -194,7 +194,7 @@ class BackupCommandsTest {
     @Test
     void aRestoreWhoseItemsWereDeletedDoesNotPassForComplete() {
         assertThat(on(target.dir(), "restore", good, "--share=1/2").ok().out()).contains("left to other shares: 8");
-        to.dropLayer("still");
+        loseDuringTheRestore("still");
         on(target.dir(), "restore", good, "--share=2/2").exits(Exit.CONFLICT, "deleted meanwhile");
     }
 
@@ -209,7 +209,7 @@ class BackupCommandsTest {
         emptyTheTarget();
 
         on(target.dir(), "restore", dir, "--share=1/2").ok();
-        to.dropLayer("lockers");
+        loseDuringTheRestore("lockers");
         on(target.dir(), "restore", dir).exits(Exit.CONFLICT, "deleted meanwhile");
     }
 
@@ -357,6 +357,17 @@ class BackupCommandsTest {
     }
 
     @Test
+    void sharesFromSeparateFoldersNeedAName(@TempDir Path other) throws IOException {
+        on(target.dir(), "backup", dir, "--share=1/2").ok();
+        String said = on(target.dir(), "backup", other, "--share=2/2").ok().err();
+        PathUtils.copyDirectory(other, dir);
+
+        assertRefused("separate folders");
+        meander("restore", dir, "--dry-run", "--mixed-shares").ok();
+        assertThat(said).contains("--name");
+    }
+
+    @Test
     void aBackupWaitsOutAnOutageThatIsUnderWayWhenItStarts() throws IOException {
         AtomicInteger connections = new AtomicInteger();
         List<CompletableFuture<Void>> restart = new ArrayList<>();
@@ -453,6 +464,17 @@ class BackupCommandsTest {
         on(source.dir(), "backup", good).exits(Exit.INVALID, "already holds a backup");
         on(source.dir(), "backup", dir, "--share=3/2").exits(Exit.INVALID, "K/N");
         on(source.dir(), "backup", dir, "--threads=0").exits(Exit.INVALID, "--threads");
+    }
+
+    /** As a recovery may. No drop is taken during a restore, so the restore is ended, and begun again with its progress. */
+    private static void loseDuringTheRestore(String layer) {
+        Item ledger = to.get(LEDGER, "progress").orElseThrow();
+        to.dropLayer(LEDGER);
+        to.dropLayer(layer);
+        long number = putLedger(Map.of("claim", true));
+        to.beginRestore(number);
+        to.write(Write.put(LEDGER, "progress", -90, 0, ledger.value())
+                .fields(Map.of("backup", ledger.fields().get("backup"), "restore", "" + number)));
     }
 
     @CanIgnoreReturnValue

@@ -17,8 +17,10 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +114,34 @@ class RestoreScenarioTest {
         assertThat(failure(client.write(Write.delete(LayerNames.RESTORE, "progress"))))
                 .contains(REFUSAL);
         assertThat(await(client.get(LayerNames.RESTORE, "progress"))).isPresent();
+    }
+
+    @Test
+    void noOtherLayerCanBeDropped() {
+        assertThat(failure(client.dropLayer(LOADED.layer()))).contains(REFUSAL);
+        complete();
+    }
+
+    @Test
+    void aRestoreLoadsNothingWhileAnEarlierDropIsUnderWay() {
+        complete();
+        long later = claim();
+        List<Runnable> heal = new ArrayList<>();
+        stage.cluster.network.tap((from, to, message) -> {
+            if (message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE && heal.isEmpty()) {
+                heal.add(stage.cluster.network.separate(List.of(from), List.of(to)));
+            }
+        });
+        CompletableFuture<Long> drop = client.dropLayer("lockers");
+        stage.cluster.await("the drop to stall", 10, () -> !heal.isEmpty());
+
+        CompletableFuture<Long> begun = client.beginRestore(later);
+        stage.world.runFor(SECONDS / 10);
+
+        assertThat(drop).isNotDone();
+        assertThat(begun).isNotDone();
+        heal.getFirst().run();
+        await(begun);
     }
 
     @Test

@@ -11,7 +11,6 @@ import dev.meander.server.home.state.HomeState;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
-import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropReply;
@@ -194,7 +193,7 @@ public final class DropService {
 
         /** A drop that is refused here has surely deleted nothing. */
         private void name() {
-            Failure paused = Barriers.whyPaused(home.replica().descriptor());
+            Failure paused = home.whyPaused();
             if (paused != null) {
                 fail(paused);
             } else {

@@ -10,6 +10,7 @@ import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.wire.Command;
@@ -65,8 +66,15 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
         if (cuts().underWay(layer) != null) {
             return Wire.failure(Failure.Code.UNAVAILABLE, "an earlier drop of the layer has yet to end");
         }
-        Failure paused = Barriers.whyPaused(replica.descriptor());
+        Failure paused = whyPaused();
         return paused != null ? paused : leader.obstacle();
+    }
+
+    /** Why a barrier or a restore keeps drops of the layer from beginning, or null. */
+    @Nullable
+    Failure whyPaused() {
+        Failure barrier = Barriers.whyPaused(replica.descriptor());
+        return barrier != null ? barrier : RestoreFence.whyNoDrop(layer, state());
     }
 
     /** Whether another drop has ended that restore, so that this one would end a later. */

@@ -2,6 +2,7 @@ package dev.meander.server.restore;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -35,6 +36,8 @@ public record RestoreService(Services services, Replicas replicas) {
         Consumer<@Nullable Object> complete = refusal -> {
             if (refusal != null) {
                 refuse.accept((Failure) refusal);
+            } else if (isDropping(replica)) {
+                refuse.accept(Wire.failure(Failure.Code.UNAVAILABLE, "a restore waits for the drop that is under way"));
             } else if (replica.span().contains(key)) {
                 // Parts that have split off since have the entry too, and a range that has been absorbed takes it on.
                 LocateReply.Builder done =
@@ -50,6 +53,13 @@ public record RestoreService(Services services, Replicas replicas) {
         if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
             lost.run();
         }
+    }
+
+    /** No drop begins from now on, but an earlier one may have yet to cut. */
+    private static boolean isDropping(Replica replica) {
+        return replica.state().meta().getCutsList().stream()
+                .anyMatch(cut ->
+                        cut.getCleared() == 0 && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
     }
 
     private @Nullable Failure whyUnfit(Key key, long number) {

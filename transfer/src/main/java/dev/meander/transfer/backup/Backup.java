@@ -110,6 +110,9 @@ public final class Backup {
                 } else {
                     plan.write(dir);
                 }
+                if (name == null && share.of() > 1) {
+                    notes.accept("Without a --name, all shares must be written into this one folder.");
+                }
                 List<Part.Summary> parts = complete(plan, threads, items / share.of(), retry);
                 plan.finish(parts, Contents.manifests(dir, Contents.files(dir))).write(dir);
                 Files.delete(lockFile);

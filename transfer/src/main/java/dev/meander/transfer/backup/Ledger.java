@@ -116,7 +116,7 @@ final class Ledger {
         current(number);
         if (items < lasting) {
             throw conflict("every part was restored, but the cluster has " + items + " items that never expire, and"
-                    + " the backup " + lasting + ". Some were deleted meanwhile. Drop the layer " + LAYER
+                    + " the backup " + lasting + ". Some were lost or deleted meanwhile. Drop the layer " + LAYER
                     + " to keep what is there. To restore again, drop the other layers after that");
         }
     }

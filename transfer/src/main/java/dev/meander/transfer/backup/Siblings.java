@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /**
  * Tells whether finished shares of one cluster were taken as one backup. Their machines need share nothing, so only a
- * name that they were all given proves it. Without one, it goes by what each found in its folder, and by their times.
+ * name that they were all given proves it. Without one, they must have been written into one folder, without a long gap.
  */
 final class Siblings {
     /** Shares that run in turn follow each other more closely than backups do. */
@@ -31,7 +31,19 @@ final class Siblings {
                 }
             }
         }
-        return shares.getFirst().name() == null ? gap(shares) : Optional.empty();
+        return shares.getFirst().name() == null ? gap(shares).or(() -> strangers(shares)) : Optional.empty();
+    }
+
+    /** Of two shares in one folder, the later has seen the other. 0.3.0 recorded neither that nor a name. */
+    private static Optional<String> strangers(List<Manifest> shares) {
+        for (Manifest one : shares) {
+            for (Manifest other : shares) {
+                if (!one.share().equals(other.share()) && one.beside() != null && !one.saw(other) && !other.saw(one)) {
+                    return mismatch(one, other, "they were written into separate folders, without a --name");
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static Optional<String> gap(List<Manifest> shares) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps other clients out of a restore, in one range. A restore has a number from the version clock. It <em>begins</em>
  * in every range before it loads an item. The range then answers no read that could pass part of the items for all, and
- * a home takes no other client's write. A drop of {@link LayerNames#RESTORE} <em>ends</em> it, and the range never again
+ * a home takes no other client's write or drop. A drop of {@link LayerNames#RESTORE} <em>ends</em> it, and the range never again
  * takes a request of that number, however late it comes.
  */
 public final class RestoreFence {
@@ -52,6 +52,11 @@ public final class RestoreFence {
             return whyUnfit(write.getRestore(), services);
         }
         return write.getDelete() && home.isInRestore() && name.layer().equals(LayerNames.RESTORE) ? CLOSED : null;
+    }
+
+    /** Why this home must begin no drop of the layer, or null. It would delete items that the restore has counted as loaded. */
+    public static @Nullable Failure whyNoDrop(String layer, RangeState home) {
+        return home.isInRestore() && !layer.equals(LayerNames.RESTORE) ? CLOSED : null;
     }
 
     /** Why no restore can have this number, or null. No drop could end one that is ahead of the clock. */

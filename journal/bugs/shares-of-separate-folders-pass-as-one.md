@@ -1,0 +1,15 @@
+# Unnamed shares of two backups, taken minutes apart, passed as one
+
+**Found by** the model that fixed [its twin](shares-of-two-backups-pass-as-one.md), and recorded this as left over.
+
+**How it showed.** Two backups were taken a few seconds apart, each share into a folder of its own. `restore` called the first's share 1 and the second's share 2 a whole backup.
+
+**Cause.** Without a name, shares counted as one backup unless something showed otherwise. But those two files are just what one backup, taken in turn, would have left.
+
+**Fix.** Unnamed shares count as one only if their manifests show that they were written into one folder. Others need `--mixed-shares`, and `backup` says so beforehand.
+
+No rule about times can tell the two cases apart. Shares of 0.3.0 record no folder, and still go by their times alone, since every such backup would otherwise be refused.
+
+**Cost.** Shares for separate folders need `--name`. Those that 0.4.0 or 0.5.0 wrote without one need `--mixed-shares`.
+
+**Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName`.
