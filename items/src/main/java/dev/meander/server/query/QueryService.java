@@ -329,8 +329,11 @@ public final class QueryService {
                         * request.getLimit()
                         * replicas.guide().bytesIn(first.span())
                         / (first.state().items() + 1.0);
-        double most = (double) Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
-        return (long) Math.min(most, Math.max(1, wanted) * Math.pow(4, ranges.rounds()));
+        return Math.min(mostRoundBytes(), (long) (Math.max(1, wanted) * Math.pow(4, ranges.rounds())));
+    }
+
+    private long mostRoundBytes() {
+        return Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
     }
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
@@ -354,6 +357,7 @@ public final class QueryService {
         FetchReply.Builder reply = FetchReply.newBuilder();
         LocalChase chase = new LocalChase(replicas, ranges, request.getPlacesList());
         int bytes = 0;
+        long wantedBytes = 0;
         for (Place place : request.getPlacesList()) {
             ItemName name = ItemName.of(place.getName());
             Key key = name.groundKey(place.getCell());
@@ -362,8 +366,11 @@ public final class QueryService {
             Fetched.Builder fetched;
             if (replica != null && state != null && state.partAt(key).index() == null && mayWait) {
                 ranges.want(replica, Span.of(key));
-                // If they have been read before, they do not fit in memory together.
-                if (ranges.wanted().size() == MAX_FETCH_KEYS || ranges.rounds() > 0) {
+                wantedBytes += replicas.guide().bytesIn(replicas.guide().blocksAround(Span.of(key)));
+                // Later keys must not push the first out of memory. If they have been read before, they did.
+                if (ranges.wanted().size() == MAX_FETCH_KEYS
+                        || wantedBytes >= mostRoundBytes()
+                        || ranges.rounds() > 0) {
                     break;
                 }
                 continue;
