@@ -75,8 +75,14 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncClient implements AutoCloseable {
     private final ClientOptions options;
     private final ClientLoops loops;
+    private final BooleanSupplier givenUp;
 
     AsyncClient(ClientOptions options, ClientLoops loops) {
+        this(options, loops, () -> false);
+    }
+
+    private AsyncClient(ClientOptions options, ClientLoops loops, BooleanSupplier givenUp) {
+        this.givenUp = givenUp;
         this.options = options;
         this.loops = loops;
     }
@@ -107,6 +113,11 @@ public final class AsyncClient implements AutoCloseable {
         loops.first().usage.pauses = pauses;
     }
 
+    /** For a gateway: this client for one caller, whose writes and drops are abandoned likewise while the test holds. */
+    public AsyncClient abandoningChangesIf(BooleanSupplier callerHasGone) {
+        return new AsyncClient(options, loops, callerHasGone);
+    }
+
     /** How long the stages of its calls have taken, its siblings' included. The histograms go on counting. */
     public StageTimes<ClientStage> stageTimes() {
         return loops.first().usage.stages;
@@ -132,7 +143,7 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
         loops.number(loops.writerOf(write.spec.name))
-                .submit(List.of(write.spec), new SingleWrite(future), future::completeExceptionally);
+                .submit(List.of(write.spec), new SingleWrite(future, givenUp), future::completeExceptionally);
         return future;
     }
 
@@ -159,7 +170,7 @@ public final class AsyncClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
-        return SplitBatch.submit(specs(writes), loops);
+        return SplitBatch.submit(specs(writes), loops, givenUp);
     }
 
     /**
@@ -307,7 +318,8 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Long> dropLayer(String layer) {
         return checked(() -> {
             Checks.layer(layer);
-            return call((scope, done) -> new LayerDrop(scope, loops, layer, 0, done::accept).start());
+            return call(
+                    (scope, done) -> new LayerDrop(scope.abandonedIf(givenUp), loops, layer, 0, done::accept).start());
         });
     }
 

@@ -55,6 +55,13 @@ final class Rig implements AutoCloseable {
         return Gateway.start(new GatewayConfig(options, "127.0.0.1:0", "127.0.0.1:0", 2, Security.none(), bufferBytes));
     }
 
+    void signal(String process, String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("kill", "-" + name, "" + cluster.pid(process))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     int respPort() {
         return gateway.respAddress().getPort();
     }

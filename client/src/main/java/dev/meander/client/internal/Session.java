@@ -52,7 +52,7 @@ final class Session {
 
         @Override
         public boolean isAbandoned() {
-            return pauses != usage.pauses.getAsInt();
+            return pauses != usage.pauses.getAsInt() || caller.isAbandoned();
         }
     }
 

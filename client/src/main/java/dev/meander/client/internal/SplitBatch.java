@@ -10,11 +10,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A batch of writes, divided between the threads that own their names, and the future that their outcomes complete. */
 public final class SplitBatch {
     private final CompletableFuture<List<Outcome>> future = new CompletableFuture<>();
     private final Outcome[] outcomes;
+    private final BooleanSupplier givenUp;
     private int partsLeft;
     private boolean anySent;
 
@@ -65,15 +67,26 @@ public final class SplitBatch {
         public boolean isBulk() {
             return true;
         }
+
+        @Override
+        public boolean isAbandoned() {
+            return givenUp.getAsBoolean();
+        }
     }
 
-    private SplitBatch(int size) {
+    private SplitBatch(int size, BooleanSupplier givenUp) {
+        this.givenUp = givenUp;
         outcomes = new Outcome[size];
     }
 
     /** The future fails only if every thread refused its part. */
     public static CompletableFuture<List<Outcome>> submit(List<WriteSpec> writes, ClientLoops loops) {
-        SplitBatch batch = new SplitBatch(writes.size());
+        return submit(writes, loops, () -> false);
+    }
+
+    public static CompletableFuture<List<Outcome>> submit(
+            List<WriteSpec> writes, ClientLoops loops, BooleanSupplier givenUp) {
+        SplitBatch batch = new SplitBatch(writes.size(), givenUp);
         Part[] parts = new Part[loops.writers()];
         int position = 0;
         for (WriteSpec write : writes) {

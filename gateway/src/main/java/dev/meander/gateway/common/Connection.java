@@ -42,6 +42,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private final Pace pace = new Pace();
     private final Valve valve;
     private final StaleInput stale;
+    private final HangUp hangUp;
 
     /** One write can fail by itself, for want of direct memory. What follows the gap must not be sent. */
     private final ChannelFutureListener resetOnFailure = write -> {
@@ -72,6 +73,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         this.worker = worker;
         this.channel = channel;
         this.valve = new Valve(pace, this::received, this::hold, resetOnFailure);
+        this.hangUp = new HangUp(channel, this::working);
         this.stale =
                 new StaleInput(channel, worker.pauses(), () -> working() || !waiting.isEmpty() || valve.hasInput());
     }
@@ -176,6 +178,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     private void received(int bytes) {
         stale.received(bytes);
+        hangUp.received(bytes);
         advance();
     }
 
@@ -189,11 +192,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
      * since a caller that keeps it busy would keep it stale.
      */
     public <T> CompletableFuture<T> change(GuardedClient client, Function<GuardedClient, CompletableFuture<T>> call) {
+        hangUp.watch();
         return isStale()
                 ? CompletableFuture.failedFuture(new MeanderException(
                         ErrorCode.UNAVAILABLE,
                         "the gateway was paused, and this request may have been given up meanwhile; send it again"))
-                : call.apply(client);
+                : call.apply(client.abandoningChangesIf(hangUp));
     }
 
     /** Answers what has been read, then closes. */

@@ -58,6 +58,10 @@ public final class GuardedClient {
         this.channel = channel;
     }
 
+    GuardedClient abandoningChangesIf(HangUp hangUp) {
+        return new GuardedClient(client.abandoningChangesIf(hangUp), watcher, bearer, channel);
+    }
+
     public Principal caller() {
         return bearer.get();
     }

@@ -7,7 +7,8 @@ import dev.meander.wire.Failure;
 /** Makes the exceptions with which calls fail. */
 public final class Errors {
     public static final String CLOSED = "the client is closed";
-    public static final String ABANDONED = "the gateway was paused, and the request may have been given up meanwhile";
+    public static final String ABANDONED =
+            "the gateway was paused or the caller has closed its side, so the request may have been given up";
 
     private Errors() {}
 

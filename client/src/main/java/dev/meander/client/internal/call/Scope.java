@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -62,6 +63,7 @@ public final class Scope {
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private final int pauses;
+    private BooleanSupplier givenUp = () -> false;
     private long heldBytes;
     private long nameBytes;
     private long deadlineNanos;
@@ -129,7 +131,12 @@ public final class Scope {
 
     /** Whether its caller may have given it up, so that it must change nothing more. */
     public boolean isAbandoned() {
-        return pauses != group.usage.pauses.getAsInt();
+        return pauses != group.usage.pauses.getAsInt() || givenUp.getAsBoolean();
+    }
+
+    public Scope abandonedIf(BooleanSupplier callerHasGone) {
+        givenUp = callerHasGone;
+        return this;
     }
 
     public StageTimes<ClientStage> stages() {

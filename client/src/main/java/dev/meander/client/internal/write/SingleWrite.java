@@ -3,9 +3,10 @@ package dev.meander.client.internal.write;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The caller of one write, whose future fails unless the write is saved. */
-public record SingleWrite(CompletableFuture<Outcome> future) implements PendingWrite.Caller {
+public record SingleWrite(CompletableFuture<Outcome> future, BooleanSupplier givenUp) implements PendingWrite.Caller {
     @Override
     public void done(int index, Outcome outcome) {
         MeanderException error = outcome.error();
@@ -19,5 +20,10 @@ public record SingleWrite(CompletableFuture<Outcome> future) implements PendingW
     @Override
     public boolean isBulk() {
         return false;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return givenUp.getAsBoolean();
     }
 }

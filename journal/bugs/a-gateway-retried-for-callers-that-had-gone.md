@@ -1,0 +1,19 @@
+# A gateway went on trying a write whose caller had hung up
+
+**Found by** a model reading what the documents had come to allow.
+
+**How it showed.** A caller gave up on a delete during an outage, and closed its connection. The gateway made the delete once the server was back, up to 10 s later. By then the caller may have put the item again through another gateway.
+
+**Cause.** Nothing told the writer of the close. [That had been rejected](../paused-gateways.md#options-not-built), since a caller that closes only its sending side looks the same and still waits.
+
+**Fix.** What tells the two apart is whether the caller waited first. A close after four looks at a quiet socket, 25 ms apart, abandons the connection's writes and drops, as a pause does.
+
+| Option | Verdict |
+|---|---|
+| Any close abandons what has to be sent again | `nc -N` would be refused by every change of leader or split. |
+| Compare the times at which the request and the close were read | A cold or busy gateway reads them far apart though they came together. |
+| Send an interim reply, and see whether a reset comes | Redis has no such reply. |
+
+**Cost.** A timer of 25 ms for each connection with a change in progress. A put that was folded into an abandoned one is refused with it. An attempt that a server has already cannot be called back.
+
+**Test.** `HungUpCallersTest`.

@@ -1,0 +1,48 @@
+package dev.meander.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Item;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HungUpCallersTest {
+    private static Socket delete(Http http, String path) throws IOException {
+        return Http.open(http.port(), "DELETE " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    }
+
+    @Test
+    void whatACallerGaveUpInAnOutageIsNotDoneAfterIt() throws Exception {
+        try (Rig rig = new Rig(1, Map.of())) {
+            List<String> layers = List.of("deleted", "dropped", "removed", "awaited");
+            layers.forEach(layer -> rig.client.put(layer, "a", 1, 2, new byte[0]));
+            rig.signal("n1", "STOP");
+
+            // It has no link yet, so nothing is on its way to the server.
+            try (Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20)) {
+                Http http = new Http(gateway);
+                try (Socket waiting = delete(http, Http.item("awaited", "a"))) {
+                    waiting.shutdownOutput();
+                    try (Socket _ = delete(http, Http.item("deleted", "a"));
+                            Socket _ = delete(http, "/v1/layers/dropped");
+                            Socket _ = Http.open(gateway.respAddress().getPort(), "ZREM removed a b\r\n")) {
+                        Thread.sleep(1500);
+                    }
+                    rig.signal("n1", "CONT");
+                    assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
+                            .startsWith("HTTP/1.1 200");
+                }
+                Rig.await("the calls have ended", () -> http.metric("meander_gateway_connections") <= 1);
+            }
+
+            assertThat(layers.stream().flatMap(layer -> rig.client.get(layer, "a").stream()))
+                    .extracting(Item::layer)
+                    .containsExactly("deleted", "dropped", "removed");
+        }
+    }
+}
