@@ -18,6 +18,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Name;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.Machine;
@@ -26,6 +27,7 @@ import dev.meander.sim.cluster.Nemesis;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
+import dev.meander.sim.world.World;
 import dev.meander.wire.Failure;
 import dev.meander.wire.InsertRequest;
 import java.util.ArrayList;
@@ -33,12 +35,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** New items that travel packed keep every promise of single writes. */
 class BulkInsertScenarioTest {
@@ -279,5 +283,40 @@ class BulkInsertScenarioTest {
         List<Outcome> outcomes = new ArrayList<>();
         stage.client.load(puts(stage, 0, count), outcomes::addAll);
         return outcomes;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRangeWithoutAMajorityCostsALoadOnlyItsOwnRows(boolean home) {
+        Stage stage = new Stage(1, 6, Map.of());
+        stage.split(new Key(2L << Key.FACE_SHIFT, 0));
+        List<Point> places = List.of(new Point(48.85, 2.35), new Point(1, 2));
+        IntFunction<Key> needed =
+                i -> home ? Stage.bike(i).stored().homeKey() : Stage.key(Stage.bike(i), places.get(i % 2));
+        DropScenarios.withoutPlanner(stage);
+        List<Machine> machines = stage.cluster.machines;
+        stage.cluster
+                .ranges(Span.ALL)
+                .forEach(range -> stage.place(Wire.span(range).start(), machines.subList(0, 3)));
+        stage.place(needed.apply(1), machines.subList(3, 6));
+        Span lost = Wire.span(stage.cluster.rangeOf(needed.apply(1)));
+        machines.subList(4, 6).forEach(machine -> machine.stop(false));
+        stage.world.runFor(8 * World.SECONDS);
+
+        List<Write> puts = IntStream.range(1, 100)
+                .mapToObj(i -> Write.put(
+                        "bikes",
+                        "b" + i,
+                        places.get(i % 2).lat(),
+                        places.get(i % 2).lon(),
+                        new byte[0]))
+                .toList();
+        var load = DropScenarios.begin(stage.cluster.addClient(options -> options), client -> client.load(puts));
+        stage.cluster.await("the load", 30, load::isDone);
+        assertThat(load.join())
+                .extracting(outcome -> outcome.saved() ? null : outcome.error().code())
+                .isEqualTo(IntStream.range(1, 100)
+                        .mapToObj(i -> lost.contains(needed.apply(i)) ? ErrorCode.UNAVAILABLE : null)
+                        .toList());
     }
 }

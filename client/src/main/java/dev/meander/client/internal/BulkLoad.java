@@ -13,7 +13,6 @@ import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Fingerprints;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import java.util.ArrayList;
@@ -74,7 +73,7 @@ public final class BulkLoad {
         }
         Message ping = Message.newBuilder().setPing(Ping.getDefaultInstance()).build();
         new Locate(scope, key, ping, reply -> {
-                    if (reply.getVersion() >= Protocol.SINCE_0_5) {
+                    if (!reply.hasFailure()) {
                         send(scope, reply.getClock(), done);
                     } else {
                         done.run();

@@ -40,7 +40,7 @@ public final class Locate extends Operation {
                 reply -> onReply.accept(reply.getLocateReply()));
     }
 
-    /** For any request that may be repeated. {@code onReply} hears of no failure but those that turn an insert away. */
+    /** For any request that may be repeated. {@code onReply} hears of no failure but those that turn away an insert, or the ping before it. */
     public Locate(Scope scope, Key key, Message request, Consumer<Message> onReply) {
         super(scope);
         this.key = key;
@@ -97,6 +97,11 @@ public final class Locate extends Operation {
             unrefused++;
             cluster.peers.call(peer, message, timeout, reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
+        } else if (cluster.isHopeless(route) && mayBeUnpacked()) {
+            end();
+            onReply.accept(Message.newBuilder()
+                    .setFailure(cluster.unavailable(route, lastRefusal))
+                    .build());
         } else if (cluster.isHopeless(route)) {
             giveUp(route);
         } else {
@@ -146,9 +151,15 @@ public final class Locate extends Operation {
     private boolean isTurnedAway(Failure failure) {
         return failure.getCode() == Failure.Code.STALE_STAMP
                 || failure.getCode() == Failure.Code.UNAUTHORIZED
+                || (failure.getCode() == Failure.Code.UNAVAILABLE && mayBeUnpacked())
                 || (failure.getCode() == Failure.Code.OVERLOADED
                         && !mayHaveTakenEffect()
                         && nanosLeft() < cluster.map.failover().stallNanos());
+    }
+
+    /** An insert needs the ranges of all its items. While none is in doubt they can go one by one, and each needs only its own. */
+    private boolean mayBeUnpacked() {
+        return request.hasPing() || (request.hasInsert() && !request.getInsert().getRepeat() && !mayHaveTakenEffect());
     }
 
     private void giveUp(@Nullable Route route) {
