@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds every write that has no outcome yet, and releases those of one name one at a time, in order. */
@@ -20,6 +21,7 @@ final class WriteOrder {
     /** The writes that wait behind the released one of their name. */
     private static final class Line {
         final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>(2);
+        final LineLimit limit = new LineLimit();
     }
 
     private static final Line NOBODY = new Line();
@@ -28,16 +30,24 @@ final class WriteOrder {
     private final Consumer<PendingWrite> release;
     private final Usage usage;
     private final Stamps stamps;
+    private final LongSupplier nanos;
 
     /** Its part of {@link #usage}. */
     private int heldWrites;
 
     private long heldBytes;
 
-    WriteOrder(Usage usage, Stamps stamps, Consumer<PendingWrite> release) {
+    WriteOrder(Usage usage, Stamps stamps, LongSupplier nanos, Consumer<PendingWrite> release) {
+        this.nanos = nanos;
         this.usage = usage;
         this.stamps = stamps;
         this.release = release;
+    }
+
+    /** Whether writes of this name come faster than it takes them, and enough are waiting. */
+    boolean isSwamped(ItemName name) {
+        Line line = lines.getOrDefault(name, NOBODY);
+        return !line.limit.admits(line.waiting.size());
     }
 
     /** False, with nothing done, if the client has too many writes already. */
@@ -116,6 +126,7 @@ final class WriteOrder {
         Line line = pending.shed ? null : lines.remove(pending.write.name);
         if (line != null && !line.waiting.isEmpty()) {
             lines.put(pending.write.name, line);
+            line.limit.moved(line.waiting.size(), nanos.getAsLong());
             release.accept(line.waiting.remove());
         }
         pending.report(outcome);

@@ -47,7 +47,7 @@ public final class Writer implements Lanes.Owner {
     private boolean closed;
 
     public Writer(Cluster cluster, ClientOptions options, Usage usage) {
-        this.order = new WriteOrder(usage, cluster.peers.stamps, this::release);
+        this.order = new WriteOrder(usage, cluster.peers.stamps, cluster.loop::nanos, this::release);
         this.cluster = cluster;
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
@@ -57,6 +57,11 @@ public final class Writer implements Lanes.Owner {
 
     /** False, with nothing done, if too many writes are waiting. */
     public boolean submit(List<WriteSpec> writes, PendingWrite.Caller caller, long deadline) {
+        if (!caller.isBulk() && order.isSwamped(writes.get(0).name)) {
+            String reason = "this client's writes of " + writes.get(0).name + " come faster than one item takes them";
+            caller.done(0, new Outcome(0, false, Errors.onLoop(ErrorCode.OVERLOADED, reason)));
+            return true;
+        }
         if (!order.addAll(writes, caller, deadline, options.maxWrites())) {
             return false;
         }

@@ -1,0 +1,41 @@
+package dev.meander.client.internal.write;
+
+/**
+ * How many writes of one item may wait in a client. The servers see one at a time, and so cannot refuse the excess. A burst or
+ * a stall sets no limit, but a line that keeps growing while it moves is held to about a second of work.
+ */
+final class LineLimit {
+    private static final long WINDOW_NANOS = 500_000_000;
+    private static final int WINDOWS_OF_WORK = 2;
+
+    private long windowNanos;
+    private long movedNanos;
+    private int ended;
+
+    /** Its least length at the end of a window, since the last stall. */
+    private int shortest = Integer.MAX_VALUE;
+
+    private int most = Integer.MAX_VALUE;
+
+    boolean admits(int length) {
+        return length < most;
+    }
+
+    /** A write has ended, and so many wait behind it. */
+    void moved(int length, long nowNanos) {
+        if (ended == 0 || nowNanos - movedNanos > WINDOW_NANOS) {
+            shortest = Integer.MAX_VALUE;
+            windowNanos = nowNanos;
+            ended = 0;
+        } else if (nowNanos - windowNanos >= WINDOW_NANOS) {
+            shortest = Math.min(shortest, length);
+            if (most != Integer.MAX_VALUE || length - shortest > WINDOWS_OF_WORK * ended) {
+                most = WINDOWS_OF_WORK * ended;
+            }
+            windowNanos = nowNanos;
+            ended = 0;
+        }
+        movedNanos = nowNanos;
+        ended++;
+    }
+}

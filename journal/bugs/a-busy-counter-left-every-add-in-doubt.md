@@ -1,0 +1,19 @@
+# With more adds than one item takes, none was reported saved any more
+
+**Found by** a model testing the core under load.
+
+**How it showed.** Eight clients sent 250 adds a second to one item that took about 50. After 5 s every call took the whole 10 s, and each add that was applied ended as `outcome_unknown`.
+
+**Cause.** A client sends the writes of one item one at a time, so the servers' admission never saw the excess. The client's line grew until its head was always about to time out.
+
+**Fix.** A line that has grown by a second's work while it was moving is limited to that much, and the excess is refused at once.
+
+| Rule | Verdict, by arithmetic |
+|---|---|
+| Refuse while the oldest has waited a second | Refuses during one failure's stall, and behind any burst. |
+| The same, once that wait has risen for a second | At five times the capacity, 9 s of work are in by then. It then refuses all until the line is empty, and starts again. |
+| Compare the line's growth with what it has served | Chosen. |
+
+**Cost.** One more look-up for each single write. A burst that lasts over a second, at several times what the item takes, counts as lasting.
+
+**Test.** `BusyItemScenarioTest`.

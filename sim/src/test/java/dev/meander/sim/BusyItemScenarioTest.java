@@ -1,0 +1,89 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.client.Write;
+import dev.meander.protocol.ItemName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Adds to one item go one at a time, and wait for each other in their client. */
+class BusyItemScenarioTest {
+    private static final Write ADD = Write.patch("gates", "g").at(1, 2).upsert().add("n", 1);
+
+    private record Call(long began, long took, ErrorCode error) {}
+
+    private final Stage stage = new Stage(1, 3, Map.of());
+    private final List<Call> calls = new ArrayList<>();
+    private int made;
+
+    @Test
+    void aLastingExcessIsRefusedAtOnceAndTheRestIsSaved() {
+        long each = timeOfOne();
+        long settled = stage.world.now() + 8 * SECONDS;
+        addFor(20 * SECONDS, each / 5);
+        awaitAll();
+
+        assertThat(calls).noneMatch(call -> call.error == ErrorCode.OUTCOME_UNKNOWN);
+        List<Call> late = calls.stream().filter(call -> call.began > settled).toList();
+        assertThat(late).allMatch(call -> call.took < (call.error == null ? 2 * SECONDS : 10 * MILLIS));
+        assertThat(late.stream().filter(call -> call.error == null).count()).isGreaterThan(10 * SECONDS / each);
+    }
+
+    @Test
+    void aBurstIsTakenWholeAndSoIsWhatFollowsIt() {
+        long each = timeOfOne();
+        addFor(200 * MILLIS, each / 20);
+        addFor(10 * SECONDS, 2 * each);
+        awaitAll();
+
+        assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
+    @Test
+    void theStallOfOneFailureRefusesNone() {
+        long each = timeOfOne();
+        addFor(SECONDS, 2 * each);
+        stage.leader(ItemName.of("gates".getBytes(UTF_8), "g".getBytes(UTF_8)).homeKey())
+                .stop(true);
+        addFor(10 * SECONDS, 2 * each);
+        awaitAll();
+
+        assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
+    private long timeOfOne() {
+        for (int i = 0; i < 200; i++) {
+            add();
+        }
+        awaitAll();
+        return calls.getLast().took / 200;
+    }
+
+    private void addFor(long nanos, long gapNanos) {
+        for (long end = stage.world.now() + nanos; stage.world.now() < end; stage.world.runFor(gapNanos)) {
+            add();
+        }
+    }
+
+    private void add() {
+        long began = stage.world.now();
+        made++;
+        var _ = stage.client
+                .client
+                .write(ADD)
+                .whenComplete((_, thrown) -> calls.add(new Call(
+                        began, stage.world.now() - began, thrown == null ? null : ((MeanderException) thrown).code())));
+    }
+
+    private void awaitAll() {
+        stage.cluster.await("the adds", 30, () -> calls.size() == made);
+    }
+}
