@@ -363,14 +363,19 @@ final class ItemWrite implements GroundCaller.Sender {
         answerQueued(misrouted);
     }
 
+    void refuseIfInspecting(Failure failure) {
+        if (inspection != null) {
+            inspection = null;
+            answerQueued(failed(failure));
+            finish(failed(failure));
+        }
+    }
+
     void giveUpIfStuck(long nowNanos) {
         if (inspection != null
                 && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
-            WriteResult refusal = failed(Wire.failure(
+            refuseIfInspecting(Wire.failure(
                     Failure.Code.UNAVAILABLE, home.ground.describeOwner(inspection.key) + " does not answer"));
-            inspection = null;
-            answerQueued(refusal);
-            finish(refusal);
         }
         if (pending != null
                 && nowNanos - waitingNanos > home.services.map().failover().stuckNanos()) {
