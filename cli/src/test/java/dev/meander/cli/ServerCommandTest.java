@@ -20,12 +20,14 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Servers started one by one, as on real machines. */
 @Timeout(120)
 class ServerCommandTest {
-    @TempDir
+    /** A failure leaves the folders and logs, since a `get` once missed an item here and nothing was left to look at. */
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
     private final List<String> jvmFlags = new ArrayList<>();
@@ -162,19 +164,23 @@ class ServerCommandTest {
             mkfifo.add(dir.resolve("a/data/runs/" + run + ".run").toString());
         }
         new ProcessBuilder(mkfifo).redirectError(Redirect.DISCARD).start().waitFor();
-        meander("put", "x", 1, 2, "kept", "--join=" + address).ok();
+        Run before = meander("status", "--json", "--join=" + address);
+        Run put = meander("put", "x", 1, 2, "kept", "--join=" + address);
+        put.ok();
         while (!Files.readString(dir.resolve("a.log")).contains("the disk has stopped")) {
             Thread.sleep(100);
         }
 
         server.destroy();
         assertThat(server.waitFor()).isZero();
+        new ProcessBuilder("cp", "-Rp", dir + "/a", dir + "/as-stopped").start().waitFor();
         Process again = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
         meander("status", "--wait=90", "--join=" + address).ok();
         Run first = meander("get", "x", "--raw", "--join=" + address);
         Run second = meander("get", "x", "--raw", "--join=" + address);
+        Run after = meander("status", "--json", "--join=" + address);
         assertThat(List.of(first, second))
-                .as(Files.readString(dir.resolve("a.log")))
+                .as("in %s%n%s%n%s%n%s%n%s", dir, before, put, after, Files.readString(dir.resolve("a.log")))
                 .containsOnly(new Run(Exit.OK, "kept", ""));
         assertThat(again.isAlive()).isTrue();
     }
