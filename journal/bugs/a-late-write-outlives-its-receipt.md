@@ -18,5 +18,5 @@ the later descriptor. So the refusal tells the epoch.
 
 **Test.** `VersionClockScenarioTest.aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt`, which was an expected failure, and `aClientGoesOnWritingAfterAllDisksGoBackToBeforeARecovery`.
 
-**What it leaves out cannot happen.** Those cases, and two recoveries in one second, all need a request from before all disks went back to arrive afterwards. Every server has restarted by then. A client sends a request only on a link whose greeting has been answered,
-and never once its call has ended. So the request dies with that link, and a new server serves nothing of the rest of an old one (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`). The simulator's proxy greets the new server in its own name, which makes it a client that replays requests.
+**What it left out.** Servers no longer take clients of 0.4.0, and [drops have their own rule](a-late-drop-after-the-clock-went-back.md). Two recoveries in one second of the clock remain, and were not reproduced.
+A request dies with the server that it was sent to (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`). So all disks would also have to go back within one call's timeout, and its retry be held up until after the second recovery.

@@ -11,6 +11,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.protocol.LayerNames;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
@@ -238,6 +239,22 @@ class VersionClockScenarioTest {
         stage.world.runFor(20 * SECONDS);
 
         stage.put(bike(0), stage.town.place());
+    }
+
+    @Test
+    void aLateDropFromBeforeTheClockWentBackSparesWhatIsPutAfterItsRepeat() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), stage.town.place());
+        Consumer<Machine> restore = snapshots(stage);
+        stage.world.runFor(50 * SECONDS);
+        WriteCopy late = new WriteCopy(stage, stage.client, () -> await(stage, stage.client.client.dropLayer("bikes")));
+        restartUnderAWrite(stage, restore);
+        await(stage, stage.client.client.dropLayer("bikes"));
+        await(stage, stage.client.client.put(bike(0).layer(), bike(0).id(), 1, 2, new byte[0]));
+        stage.world.runFor(50 * SECONDS);
+        late.deliverTo(stage.leader(LayerNames.homeKey("bikes")));
+        stage.world.runFor(5 * SECONDS);
+        assertThat(get(stage)).isPresent();
     }
 
     private static Optional<Item> get(Stage stage) {

@@ -16,7 +16,7 @@ final class WriteCopy {
     private final Stage stage;
     private final Message request;
 
-    /** Keeps the last write or insert that the client sends during {@code action}. */
+    /** Keeps the last write, insert or drop that the client sends during {@code action}. */
     WriteCopy(Stage stage, SimClient client, Runnable action) {
         this.stage = stage;
         List<Message> sent = new ArrayList<>();
@@ -25,6 +25,8 @@ final class WriteCopy {
                 sent.add(Message.newBuilder().setWrite(message.getWrite()).build());
             } else if (from.equals(client.computer) && message.hasInsert()) {
                 sent.add(Message.newBuilder().setInsert(message.getInsert()).build());
+            } else if (from.equals(client.computer) && message.hasDrop()) {
+                sent.add(Message.newBuilder().setDrop(message.getDrop()).build());
             }
         });
         action.run();
@@ -45,6 +47,7 @@ final class WriteCopy {
                 () -> replies.stream()
                         .anyMatch(reply -> reply.hasWriteReply()
                                 || reply.hasInsertReply()
+                                || reply.hasDropReply()
                                 || reply.getFailure().getCode() == Failure.Code.STALE_STAMP));
     }
 }

@@ -1,6 +1,7 @@
 package dev.meander.server.drop;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.EvictingQueue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
@@ -22,6 +23,7 @@ import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,12 @@ public final class DropService {
 
     /** By layer. */
     private final Map<String, DropRun> runs = new LinkedHashMap<>();
+
+    /**
+     * The latest names that this process has given, since a drop begins under no other. An earlier process's clock may have been
+     * ahead, so that its name would not be outdone by the drops that have followed.
+     */
+    private final Queue<Drop> given = EvictingQueue.create(4 * MAX_RUNS);
 
     private long remindedNanos;
     private int reminders;
@@ -197,7 +205,7 @@ public final class DropService {
             if (paused != null) {
                 fail(paused);
             } else {
-                answer(DropReply.newBuilder().setDrop(home.name()));
+                answer(DropReply.newBuilder().setDrop(give(home.name())));
             }
         }
 
@@ -211,6 +219,8 @@ public final class DropService {
                 fail(Wire.failure(Failure.Code.CONFLICT, "it was last asked for longer ago than notes.retention-ms"));
             } else if (earlier != null && earlier.getRun() != 0) {
                 await(resume(home, earlier));
+            } else if (!given.contains(drop)) {
+                answer(DropReply.newBuilder().setDrop(restamped()));
             } else if (run != null) {
                 run.want(drop);
                 await(run);
@@ -256,8 +266,18 @@ public final class DropService {
                 return;
             }
             boolean waits = home.cuts().doingWorkOf(drop) == null;
-            long stamp = waits ? Math.max(drop.getStamp(), home.nextStamp()) : drop.getStamp();
-            answer(run.progress().setDrop(drop.toBuilder().setStamp(stamp)));
+            answer(run.progress().setDrop(waits ? restamped() : drop));
+        }
+
+        private Drop restamped() {
+            return give(drop.toBuilder()
+                    .setStamp(Math.max(drop.getStamp(), home.nextStamp()))
+                    .build());
+        }
+
+        private Drop give(Drop name) {
+            given.add(name);
+            return name;
         }
 
         private void answer(DropReply.Builder answer) {
