@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Protos;
 import dev.meander.server.range.history.HistoryLog;
 import dev.meander.storage.Disk;
@@ -70,10 +72,21 @@ public record SavedState(
                         .add(record.getChange());
             }
         }
-        NodeRecord node = NodeRecord.newBuilder()
-                .setFormat(FORMAT)
-                .setNode(Ids.newNode(random))
-                .build();
+        byte[] nodeBytes = recovered.records().get(NODE_RECORD);
+        NodeRecord node = nodeBytes == null
+                ? NodeRecord.newBuilder()
+                        .setFormat(FORMAT)
+                        .setNode(Ids.newNode(random))
+                        .build()
+                : Protos.parse(NodeRecord.parser(), nodeBytes);
+        checkState(
+                node.getFormat() == FORMAT,
+                "the data has format %s, and this version reads %s",
+                node.getFormat(),
+                FORMAT);
+        // Throws for the folder of a later release, whose other records this one might take for damaged.
+        var _ = new ClusterVersion(
+                Protocol.SERVERS.versions, node.getCluster() != 0, Math.max(version, node.getVersion()));
         MapReply servers = MapReply.getDefaultInstance();
         RemnantRecords remnants = RemnantRecords.getDefaultInstance();
         List<ReplicaRecord> replicas = new ArrayList<>();
@@ -86,13 +99,9 @@ public record SavedState(
         for (Map.Entry<Long, byte[]> entry : recovered.records().entrySet()) {
             long id = entry.getKey();
             if (id == NODE_RECORD) {
-                node = Protos.parse(NodeRecord.parser(), entry.getValue());
-                checkState(
-                        node.getFormat() == FORMAT,
-                        "the data has format %s, and this version reads %s",
-                        node.getFormat(),
-                        FORMAT);
-            } else if (id == SERVERS_RECORD) {
+                continue;
+            }
+            if (id == SERVERS_RECORD) {
                 servers = Protos.parse(MapReply.parser(), entry.getValue());
             } else if (id == REMNANTS_RECORD) {
                 remnants = Protos.parse(RemnantRecords.parser(), entry.getValue());
