@@ -11,6 +11,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -483,6 +484,33 @@ class BarrierScenarioTest {
     void itNeedsTheUpgrade() {
         start(Stage.atVersion(2, 1, 3, Map.of()));
         assertThatThrownBy(() -> script.begin(LONG_ENOUGH)).hasMessageContaining("meander upgrade");
+    }
+
+    @Test
+    void aWriteThatAsksTheGroundAboutFieldsIsRefusedLikeAnyOther() {
+        start(new Stage(1, 3, Map.of()));
+        List<Throwable> failures = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            addUntil(
+                    stage.world.now() + 3 * SECONDS,
+                    Write.patch("gates", "g" + i).at(1, 2).upsert().add("n", 1),
+                    failures);
+        }
+        stage.world.runFor(2 * SECONDS);
+        script.begin(LONG_ENOUGH);
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(failures).hasSize(8).allMatch(thrown -> ((MeanderException) thrown).code() == ErrorCode.UNAVAILABLE);
+    }
+
+    private void addUntil(long end, Write add, List<Throwable> lastFailures) {
+        var _ = stage.client.client.write(add).whenComplete((_, thrown) -> {
+            if (stage.world.now() < end) {
+                addUntil(end, add, lastFailures);
+            } else {
+                lastFailures.add(thrown);
+            }
+        });
     }
 
     private void start(Stage formed) {

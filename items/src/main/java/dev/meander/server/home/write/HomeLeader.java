@@ -193,6 +193,11 @@ final class HomeLeader {
     void tick(long nowNanos) {
         proceed();
         log.tick(nowNanos);
+        Failure paused = leadership.whyPaused();
+        if (paused != null) {
+            // Ground that a barrier has marked answers no question, and the write would be refused after it anyway.
+            List.copyOf(itemWrites.values()).forEach(itemWrite -> itemWrite.refuseIfInspecting(paused));
+        }
         List.copyOf(inserts).forEach(insert -> insert.giveUpIfStuck(nowNanos));
         long stuckNanos = services.map().failover().stuckNanos();
         itemWrites.values().stream()
