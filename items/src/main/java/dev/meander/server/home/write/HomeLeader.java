@@ -83,7 +83,7 @@ final class HomeLeader {
         this.span = replica.span();
         this.holdChanges = replica.holdChanges();
         this.inheritedIndex = leadership.lastIndex();
-        this.receipts = new ReceiptRoom(this);
+        this.receipts = new ReceiptRoom(state.ledger(), ground.room, services.counters());
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

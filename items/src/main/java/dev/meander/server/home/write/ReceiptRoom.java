@@ -3,7 +3,9 @@ package dev.meander.server.home.write;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 
 import dev.meander.protocol.ItemName;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Overload;
+import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.home.state.ReceiptLedger;
 import dev.meander.server.home.state.ReceiptLedger.Growth;
 import dev.meander.wire.Failure;
@@ -16,24 +18,27 @@ final class ReceiptRoom {
 
     private static final int MAX_AHEAD_BYTES_OF_LAYER = MAX_AHEAD_BYTES / 4;
 
-    private final HomeLeader home;
+    private final ReceiptLedger ledger;
+    private final WriteBudget budget;
+    private final Counters counters;
     private long reservedAhead;
 
-    ReceiptRoom(HomeLeader home) {
-        this.home = home;
+    ReceiptRoom(ReceiptLedger ledger, WriteBudget budget, Counters counters) {
+        this.ledger = ledger;
+        this.budget = budget;
+        this.counters = counters;
     }
 
     /** Null if it is reserved, and then it must be released. */
     @Nullable
     Failure reserve(ItemName name, Growth growth) {
-        ReceiptLedger ledger = home.state().ledger();
         long ahead = reservedAhead + growth.ahead();
         if (growth.ahead() > 0
                 && (ledger.aheadBytes() + ahead > MAX_AHEAD_BYTES
                         || ledger.aheadBytes(name.layer()) + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
             return refusal("too many writes have stamps that are ahead of the servers' clock");
         }
-        if (!home.ground.room.reserveReceipts(growth.bulky())) {
+        if (!budget.reserveReceipts(growth.bulky())) {
             return refusal("the server has no room for more receipts of items that many clients have lately written");
         }
         reservedAhead = ahead;
@@ -42,10 +47,10 @@ final class ReceiptRoom {
 
     void release(Growth growth) {
         reservedAhead -= growth.ahead();
-        home.ground.room.releaseReceipts(growth.bulky());
+        budget.releaseReceipts(growth.bulky());
     }
 
     private Failure refusal(String why) {
-        return Overload.refuse(home.services.counters(), WRITES_OVERLOADED, why);
+        return Overload.refuse(counters, WRITES_OVERLOADED, why);
     }
 }
