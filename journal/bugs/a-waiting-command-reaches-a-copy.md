@@ -2,7 +2,7 @@
 
 **Found by** the model that fixed [its twin](copied-local-cluster-acts-on-original.md), and recorded this as left over.
 
-**How it showed.** `drop bikes --cluster scratch` waited for its stopped cluster. The folder that `scratch` had been copied from was started, and lost the layer.
+**How it showed.** `import - --cluster scratch` waited for its input. `scratch` was stopped, and the folder that it had been copied from was started. The import replaced an item there. A first try with `drop` on a stopped cluster showed nothing, since that fails at once.
 
 **Cause.** Copies have the same addresses and the same id. The command looked once, at its start, for a copy that runs.
 

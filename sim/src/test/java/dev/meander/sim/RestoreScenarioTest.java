@@ -20,7 +20,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -126,21 +125,20 @@ class RestoreScenarioTest {
     void aRestoreLoadsNothingWhileAnEarlierDropIsUnderWay() {
         complete();
         long later = claim();
-        List<Runnable> heal = new ArrayList<>();
-        stage.cluster.network.tap((from, to, message) -> {
-            if (message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE && heal.isEmpty()) {
-                heal.add(stage.cluster.network.separate(List.of(from), List.of(to)));
-            }
-        });
+        // No reply to these finds its call.
+        stage.cluster.network.setCensor(
+                message -> message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE
+                        ? message.toBuilder().setCall(Integer.MAX_VALUE).build()
+                        : message);
         CompletableFuture<Long> drop = client.dropLayer("lockers");
-        stage.cluster.await("the drop to stall", 10, () -> !heal.isEmpty());
+        stage.world.runFor(SECONDS);
 
         CompletableFuture<Long> begun = client.beginRestore(later);
-        stage.world.runFor(SECONDS / 10);
+        stage.world.runFor(2 * SECONDS);
 
         assertThat(drop).isNotDone();
         assertThat(begun).isNotDone();
-        heal.getFirst().run();
+        stage.cluster.network.setCensor(message -> message);
         await(begun);
     }
 

@@ -121,7 +121,7 @@ final class TableNumbers {
         }
         boolean doubt =
                 commaInPosition ? point : cell.contains(".") && (commaElsewhere || (!point && separator != ','));
-        return doubt && EITHER.matcher(cell).matches() ? null : commaInPosition;
+        return (doubt && EITHER.matcher(cell).matches()) ? null : commaInPosition;
     }
 
     private static boolean dependsOnMark(String cell) {
