@@ -10,6 +10,7 @@ import dev.meander.sim.cluster.Aftermath;
 import dev.meander.sim.cluster.Disaster;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.Feeds;
+import dev.meander.sim.cluster.LaggingSurvivor;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Meddler;
@@ -171,6 +172,8 @@ public final class Simulation {
             routing.stop();
             if (disastrous) {
                 disaster.strike();
+            } else if (!calm && !drilling && world.chance(0.2)) {
+                new LaggingSurvivor(cluster, workload.towns()).strike();
             }
             drill.restore();
         });

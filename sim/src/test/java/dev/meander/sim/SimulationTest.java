@@ -57,6 +57,7 @@ class SimulationTest {
             "recovery.runs",
             "snapshots_over_merge",
             "splits_by_load",
+            "survivor.items-owed",
             "upgrade.old-build-refused",
             "upgrade.switched",
             "writes_overloaded");

@@ -24,6 +24,8 @@ public enum FaultKind {
     BAD_BLOCK,
     BAD_BLOCK_TWICE,
     MAJORITY_LOST,
+    DEPOSED_SURVIVOR,
+    STALE_SURVIVOR,
     SNAPSHOTS,
     PARTITION,
     ONE_WAY,

@@ -115,6 +115,8 @@ public final class Nemesis {
             case BAD_BLOCK -> disks.badBlock(1, true);
             case BAD_BLOCK_TWICE -> disks.badBlock(2, random.nextBoolean());
             case MAJORITY_LOST -> recoveries.loseMajority();
+            case DEPOSED_SURVIVOR -> recoveries.loseHome(true);
+            case STALE_SURVIVOR -> recoveries.loseHome(false);
             case SNAPSHOTS -> recoveries.restoreFromBarrier();
             case CLOSE_SNAPSHOTS -> recoveries.salvageCloseSnapshots();
             case PARTITION -> partition(one, minority);

@@ -2,27 +2,33 @@ package dev.meander.check.fault;
 
 import static dev.meander.check.history.Promise.DURABLE;
 import static dev.meander.check.history.Promise.WHOLE;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ObjectArrays;
 import dev.meander.check.fault.Outages.Target;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.Loss;
+import dev.meander.check.history.Event.Range;
 import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.load.Tasks;
 import dev.meander.launch.LaunchException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that take an operator and {@code meander recover}, and after which some recent writes may be gone. */
 record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, RandomGenerator random) {
     private static final int MAX_PLANS = 3;
+    /** Past the default retention. */
+    private static final Duration NOTES_FORGOTTEN = Duration.ofSeconds(35);
 
     /**
      * One replica of some ground loses its disk, and another is away until it has been given up. Half the time the
@@ -71,6 +77,51 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
         recorder.expect(DURABLE, "  and kept its old folder", Folders.setAside(folder) > kept, folder.toString());
         expectNothingLeft();
         return wiped + " wiped, " + away + (paused ? " paused, " : " killed, ") + lagging + " behind";
+    }
+
+    /**
+     * A home's leader stops amid writes. The other two go on without it, and lose their disks. A leader that was paused then
+     * wakes to the requests that have waited for it. For one that was killed, the recovery waits until the ground has forgotten
+     * what it has missed.
+     */
+    String loseHome(boolean paused) {
+        Tasks.sleep(Loss.SPREAD);
+        Target target = outages.target(random);
+        List<Range> homes = target.layout().ranges().stream()
+                .filter(range -> range.kind().equals("home") && range.replicas().contains(range.leader()))
+                .toList();
+        Range home = homes.get(random.nextInt(homes.size()));
+        List<String> survivor = List.of(home.leader());
+        List<String> wiped = home.replicas().stream()
+                .filter(not(survivor::contains))
+                .limit(2)
+                .toList();
+
+        long since = recorder.now() - Loss.SPREAD.toNanos();
+        if (paused) {
+            rig.freeze(survivor);
+            Tasks.sleep(random, 3000, 4500);
+        } else {
+            rig.kill(survivor);
+            Tasks.sleep(random, 3000, 5000);
+        }
+        rig.kill(wiped);
+        long until = recorder.now();
+        wiped.forEach(rig::wipe);
+        wiped.forEach(health::allowRebuild);
+        if (paused) {
+            rig.thaw(survivor);
+        } else {
+            rig.start(survivor);
+        }
+        rig.start(wiped);
+        Tasks.sleep(paused ? Duration.ZERO : NOTES_FORGOTTEN);
+
+        Recovered recovered = recover(target);
+        JsonNode report = recovered.report;
+        recorder.add(new Loss(since, until, recovered.start, List.copyOf(lostRanges(report)), setBack(report)));
+        expectNothingLeft();
+        return wiped + " wiped, " + survivor + " behind";
     }
 
     /**
@@ -195,9 +246,10 @@ record Recoveries(Outages outages, Rig rig, Recorder recorder, Health health, Ra
                 report.toString());
     }
 
+    /** An unsure item may be in the cluster too, with an older row than the file has. */
     private static List<String> setBack(JsonNode report) {
-        return report.requiredAt("/items_set_back/first")
-                .valueStream()
+        return Stream.of("/items_set_back/first", "/items_unsure/first")
+                .flatMap(list -> report.requiredAt(list).valueStream())
                 .map(item -> item.required("layer").asString() + "/"
                         + item.required("id").asString())
                 .toList();

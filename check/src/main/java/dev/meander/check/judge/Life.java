@@ -138,6 +138,7 @@ final class Life {
 
     /**
      * Once sealed: an item that was being written on lost ground may go back to any state that it had meanwhile, or be gone if it was moving and its old ground outlasted the loss. If it was listed as set back, it may come from a set-aside copy that lagged a little more. A write that was sent after the loss ends that.
+     * Ground that survived keeps the items that it had, and takes back only those that are listed.
      */
     void setBack(Loss loss, Predicate<Place> lost) {
         List<State> meanwhile = new ArrayList<>(during(loss.since(), loss.until()));
@@ -148,12 +149,17 @@ final class Life {
                 .toList();
         boolean written =
                 meanwhile.stream().anyMatch(state -> state.write != null && loss.threatens(state.write.call()));
-        if (written && places.stream().anyMatch(lost)) {
+        boolean survived = during(loss.until(), loss.until()).stream()
+                .allMatch(state -> state.place != null && !lost.test(state.place));
+        if (written && !survived && places.stream().anyMatch(lost)) {
             if (places.size() > 1 && loss.ranges() != null) {
                 meanwhile.add(states.getFirst());
             }
             if (loss.setBack().contains(item)) {
                 meanwhile.addAll(during(loss.since() - Loss.SPREAD.toNanos(), loss.since()));
+            } else {
+                meanwhile.removeIf(
+                        state -> state.acknowledged != NEVER && state.place != null && !lost.test(state.place));
             }
             for (State old : meanwhile) {
                 allow(old.write, old.content, loss.accepted(), above(bySending, loss.until())).setBack = true;

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes from second 10 to second 20 are at risk, and the loss is accepted at second 30. */
 class DoctoredLossesTest {
@@ -58,6 +59,24 @@ class DoctoredLossesTest {
         lose(22);
         story.read(GET, ok(31, 32));
         assertThat(story.broken()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anItemThatMovedToSurvivingGroundMayNeitherVanishNorGoBack(boolean vanishes) {
+        story.write("a", FAR, ok(15, 16), 2);
+        lose(11);
+        story.read(GET, ok(31, 32), vanishes ? new Copy[0] : new Copy[] {first});
+        assertThat(story.broken()).containsExactly(DURABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bikes/a, true", "bikes/b, false"})
+    void onlyAListedItemComesBackOnSurvivingGround(String listed, boolean allowed) {
+        story.write("a", FAR, ok(15, 16), 2);
+        lose(22, listed);
+        story.read(GET, ok(31, 32), first);
+        assertThat(story.broken()).isEqualTo(allowed ? List.of() : List.of(DURABLE));
     }
 
     @Test

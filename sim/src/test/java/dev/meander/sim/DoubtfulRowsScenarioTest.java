@@ -1,0 +1,160 @@
+package dev.meander.sim;
+
+import java.util.Map;
+import dev.meander.protocol.LayerNames;
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.Search;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Wire;
+import dev.meander.server.recovery.coordinator.Findings;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeDescriptor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row is put back, or thrown away, only on proof. Two bikes begin in Paris, and Rome has a range of its own. */
+class DoubtfulRowsScenarioTest {
+    private static final Point PARIS = new Point(48.85, 2.35);
+    private static final Point ROME = new Point(41.9, 12.5);
+    private static final ItemName B0 = bike(0).stored();
+
+    private final Stage stage = new Stage(1, 3, Map.of("merge.after-ms", "600000"));
+    private final Machine best = stage.cluster.machines.get(0);
+    private final Machine lagging = stage.cluster.machines.get(1);
+    private final Machine lost = stage.cluster.machines.get(2);
+    private final Operator operator = new Operator(stage.cluster);
+    private List<RangeDescriptor> ranges = List.of();
+
+    DoubtfulRowsScenarioTest() {
+        stage.split(new Key(Math.max(PARIS.cell(), ROME.cell()), 0));
+        stage.put(bike(0), PARIS);
+        stage.put(bike(1), PARIS);
+        stage.world.runFor(5 * SECONDS);
+    }
+
+    @Test
+    void aRowThatShowsThroughABadBlockGoesToTheFileIfItsItemMovedToLostGround() {
+        DiskImage before = best.drive.image.copy();
+        stage.put(bike(0), ROME);
+        stage.world.runFor(90 * SECONDS);
+        lagging.stop(true);
+        stage.put(bike(1), PARIS);
+        stopAll();
+        Span block = Span.of(Stage.key(bike(0), PARIS));
+        best.drive.damage(block);
+        best.drive.image.rows(block).putAll(before.rows(block));
+        List.of(best, lagging).forEach(machine -> loseReplicas(machine, Span.of(Stage.key(bike(0), ROME))));
+
+        Findings findings = recover();
+
+        assertOnlyInTheFile(findings);
+    }
+
+    @Test
+    void aHomeWithABadBlockNamesTheLostItemsOfItsOtherRows() {
+        stage.put(bike(0), ROME);
+        stage.world.runFor(90 * SECONDS);
+        stopAll();
+        lagging.wipe();
+        best.drive.damage(Span.of(B0.homeKey().next()));
+        best.drive.damage(Span.of(bike(1).stored().homeKey()));
+        loseReplicas(best, Span.of(Stage.key(bike(0), ROME)));
+
+        Findings findings = recover();
+
+        assertThat(findings.gone().first()).containsExactly(B0);
+        assertThat(served()).containsExactly("b1");
+    }
+
+    @Test
+    void anOldCopyLendsNoRowWhoseDeleteABadBlockOfItsHomeMayHide() {
+        deleteAfterASnapshot();
+        best.drive.damage(Span.GROUND);
+        best.drive.damage(Span.of(B0.homeKey()));
+
+        assertOnlyInTheFile(recover());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldHomeBringsNoDeletedItemBack(boolean badBlock) {
+        deleteAfterASnapshot();
+        loseReplicas(best, Span.HOMES);
+        if (badBlock) {
+            best.drive.damage(Span.of(Stage.key(bike(0), PARIS)));
+        }
+
+        assertOnlyInTheFile(recover());
+    }
+
+    @Test
+    void anItemThatIsPutBackLeavesTheFile() {
+        lagging.stop(true);
+        stage.put(bike(0), PARIS);
+        stage.put(bike(0), ROME);
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        loseReplicas(best, Span.of(Stage.key(bike(0), ROME)));
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertThat(findings.setBack().first()).containsExactly(B0);
+        assertThat(operator.unsureRows).isEmpty();
+        assertThat(findings.unsure().count()).isZero();
+        assertThat(findings.unsureFiles()).isEmpty();
+    }
+
+    /** Ends with the lagging disk set back to that snapshot, and the delete's note forgotten. */
+    private void deleteAfterASnapshot() {
+        DiskImage old = lagging.drive.image.copy();
+        assertThat(stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE)).error()).isNull();
+        stage.world.runFor(90 * SECONDS);
+        stopAll();
+        lagging.restore(old);
+    }
+
+    private void assertOnlyInTheFile(Findings findings) {
+        assertThat(served()).containsExactly("b1");
+        assertThat(operator.unsureRows).map(row -> ItemName.of(row.getName())).containsExactly(B0);
+        assertThat(findings.unsure().first()).containsExactly(B0);
+    }
+
+    private void stopAll() {
+        ranges = stage.cluster.ranges(Span.ALL);
+        stage.cluster.running().forEach(machine -> machine.stop(true));
+        lost.wipe();
+    }
+
+    private void loseReplicas(Machine machine, Span keys) {
+        ranges.stream().filter(range -> Wire.span(range).overlaps(keys)).forEach(range -> {
+            machine.drive.image.records().remove(range.getId());
+            machine.drive.image.rows(Wire.span(range)).clear();
+        });
+    }
+
+    private Findings recover() {
+        stage.cluster.machines.forEach(Machine::start);
+        return operator.recover();
+    }
+
+    private List<String> served() {
+        var found = stage.client.client.search(Search.circle(PARIS.lat(), PARIS.lon(), 5_000_000));
+        stage.cluster.await("the search", 20, found::isDone);
+        return found.join().hits().stream().map(hit -> hit.item().id()).toList();
+    }
+}
