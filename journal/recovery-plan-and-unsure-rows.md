@@ -43,10 +43,10 @@ Each page of rows is synced before any range is founded. The servers keep the fi
 - **Kept rows were left out at first.** One was used only if its home listed the item. With the home's copy lagging too, a review showed an item listed as "no copy is left" while sound ground kept its row,
   until the note expired. The comparison now writes such a row to the file. It is not put back, since the lost ranges may have seen its delete.
 
-## What it does not cover
+## What it did not cover
 
-- A row of the best copy that only shows through its own bad block, and that a sound copy says has left its key, is left out and goes to no file.
-- An item can be in the file and also be set back, if a kept row of it is found later.
+- A row of the best copy that only shows through its own bad block, and that a sound copy says has left its key, is left out and goes to no file. [Since fixed](bugs/recover-drops-a-row-that-shows-through.md).
+- An item can be in the file and also be set back, if a kept row of it is found later. [Since fixed](bugs/an-item-is-set-back-and-unsure.md).
 
 ## Cost
 

@@ -27,7 +27,7 @@ Ideas that were dropped unbuilt:
 | Lend nothing whose home is damaged | It loses items that another copy has. |
 | Keep the damaged home outside the marks | Applying its log without some rows can give other items other versions. |
 
-A deleted item still returns if its home key shares a mark with a lost row, since no disk then has a trace of the delete.
+A deleted item still returns if its home key shares a mark with a lost row, since no disk then has a trace of the delete. Such a row [now goes to the file](recover-revives-rows-without-proof.md).
 
 ## Cost
 

@@ -9,6 +9,6 @@
 **Fix.** If the furthest copy of a home is damaged, the home is rebuilt from the ground. Where an old home is the only copy, nothing can tell an item that was deleted from one that moved to ground
 which has gone back. Such an item is still put back, and is now listed as set back.
 
-**Cost.** With a home that is rebuilt, lost items cannot be named.
+**Cost.** With a home that is rebuilt, lost items cannot be named. [That](a-damaged-home-names-no-lost-item.md) and [the old home](recover-revives-rows-without-proof.md) have since been fixed.
 
 **Test.** `RecoveryFaultsScenarioTest.anOldCopyDoesNotStandInForADamagedHome`.

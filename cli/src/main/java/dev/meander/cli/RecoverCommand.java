@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.protocol.RangeKind;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Findings.LostRange;
 import dev.meander.server.recovery.coordinator.Findings.Remnant;
@@ -59,8 +62,10 @@ final class RecoverCommand extends ClientCommand {
     @Override
     public Integer call() {
         if (acceptLoss && plan == null) {
-            throw new IllegalArgumentException("--accept-loss needs --plan CODE. Run `meander recover` without options"
-                    + " first: it shows what would be lost, and prints the code");
+            throw new MeanderException(
+                    ErrorCode.INVALID,
+                    "--accept-loss needs --plan CODE. Run `meander recover` without options"
+                            + " first: it shows what would be lost, and prints the code");
         }
         ClientOptions options = cluster.clientOptions();
         long passBytes = (long) (Runtime.getRuntime().maxMemory() * PASS_SHARE);
@@ -84,6 +89,12 @@ final class RecoverCommand extends ClientCommand {
             terminal().printJson(toJson(findings));
         } else {
             print(findings);
+        }
+        if (acceptLoss && findings.lost().stream().anyMatch(range -> range.kind() == RangeKind.CONTROL)) {
+            terminal()
+                    .say(
+                            "All grants are gone, since an old copy could hold revoked ones. Make any that there were again"
+                                    + " with `meander credentials grant`.");
         }
         terminal().flush();
     }
@@ -177,7 +188,7 @@ final class RecoverCommand extends ClientCommand {
             }
             case HOME ->
                 "Homes: no item that is on the ground, from which they are rebuilt; only writes that were in progress.";
-            case CONTROL -> "The control range: no item.";
+            case CONTROL -> "The control range: no item, but all grants, whose applications are then locked out.";
         };
     }
 

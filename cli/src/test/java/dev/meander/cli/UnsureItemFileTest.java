@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.server.recovery.coordinator.UnsureFile.Removed;
 import dev.meander.wire.Change;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +47,24 @@ class UnsureItemFileTest {
         String path = new UnsureItemFile(dir, _ -> {}).append(List.of(row), 5_000);
 
         assertThat(Files.readString(Path.of(path))).contains("\"ttl_s\":600");
+    }
+
+    @Test
+    void rowsThatAreNoNewerThanWhatWasPutBackLeaveTheFile() throws IOException {
+        UnsureItemFile file = new UnsureItemFile(dir, _ -> {});
+        List<Change> rows = Stream.of("a", "b")
+                .map(id -> row(id, ByteString.EMPTY, Map.of()).toBuilder()
+                        .setVersion(5)
+                        .build())
+                .toList();
+        ItemName a = ItemName.of(rows.getFirst().getName());
+        ItemName b = ItemName.of(rows.getLast().getName());
+        String path = file.append(rows, 1);
+
+        assertThat(file.remove(Map.of(a, 5L, b, 4L))).isEqualTo(new Removed(Set.of(a), null));
+        assertThat(Files.readAllLines(Path.of(path))).singleElement().asString().contains("\"id\":\"b\"");
+        assertThat(file.remove(Map.of(b, 6L))).isEqualTo(new Removed(Set.of(b), path));
+        assertThat(dir).isEmptyDirectory();
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.meander.sim;
 
-import java.util.Map;
-import dev.meander.protocol.LayerNames;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,10 +16,9 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.wire.DropStep;
-import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,7 +119,10 @@ class DoubtfulRowsScenarioTest {
     /** Ends with the lagging disk set back to that snapshot, and the delete's note forgotten. */
     private void deleteAfterASnapshot() {
         DiskImage old = lagging.drive.image.copy();
-        assertThat(stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE)).error()).isNull();
+        assertThat(stage.client
+                        .writeNow(new Edit(bike(0), null, 0, Condition.NONE))
+                        .error())
+                .isNull();
         stage.world.runFor(90 * SECONDS);
         stopAll();
         lagging.restore(old);

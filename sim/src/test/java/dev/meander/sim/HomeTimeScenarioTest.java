@@ -17,6 +17,7 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +202,7 @@ class HomeTimeScenarioTest {
 
     /** Only the home knew that the deadline on the ground was counted from a time that had stood still. */
     @Test
-    void aWriteAtAHomeThatHasStoodStillGoesEarlyIfAllItsDisksAreThenLost() {
+    void aWriteAtAHomeThatHasStoodStillGetsItsWholeTimeIfAllItsDisksAreThenLost() {
         Stage stage = stage(7);
         List<Machine> sleepers = stage.cluster.machines.subList(0, 3);
         List<Machine> others = stage.cluster.machines.subList(3, 7);
@@ -232,7 +233,10 @@ class HomeTimeScenarioTest {
         Question all = Question.search(stage.town.whole());
         assertThat(read(stage, all)).hasSize(1);
         stage.world.runFor(due - 2 * SECONDS - stage.world.now());
-        assertThat(read(stage, all)).as("no disk has a trace of the pause").isEmpty();
+        List<Item> left = read(stage, all);
+        KnownIssue.shows(
+                "an item that is not due",
+                () -> assertThat(left).as("an item that is not due").hasSize(1));
     }
 
     @ParameterizedTest

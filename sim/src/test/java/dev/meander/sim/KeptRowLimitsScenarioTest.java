@@ -17,6 +17,7 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +91,12 @@ class KeptRowLimitsScenarioTest {
         var findings = new Operator(stage.cluster).recover();
         List<Name> left = everything();
         assertThat(findings.restored().needSalvage()).isTrue();
-        assertThat(left.contains(BIKE)).isNotEqualTo(isLost);
+        if (isLost) {
+            KnownIssue.shows(
+                    "a kept row", () -> assertThat(left).as("a kept row").contains(BIKE));
+        } else {
+            assertThat(left).contains(BIKE);
+        }
         assertThat(findings.gone().first()).isEqualTo(isLost ? List.of(BIKE.stored()) : List.of());
     }
 

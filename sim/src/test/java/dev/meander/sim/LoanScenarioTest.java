@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.ClientOptions;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.server.config.Setting;
+import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.History;
@@ -18,6 +20,7 @@ import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,13 +62,24 @@ class LoanScenarioTest {
         n2.wipe();
         n1.restore(old);
         cluster.machines.forEach(Machine::start);
-        new Operator(cluster).recover();
+        Operator operator = new Operator(cluster);
+        Findings findings = operator.recover();
 
         assertThat(client.readNow(Question.search(new Area.Circle(PARIS, 1000))).hits())
                 .extracting(hit -> hit.item().id())
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(DELETED, BIKES)
-                        .mapToObj(number -> "b" + number)
-                        .toList());
+                .containsExactlyInAnyOrderElementsOf(undeleted(1));
+        // Their home rows are lost, so nothing tells them from deleted ones.
+        assertThat(operator.unsureRows)
+                .map(row -> ItemName.of(row.getName()).id())
+                .containsExactlyInAnyOrderElementsOf(undeleted(0));
+        assertThat(findings.unsure().first()).map(ItemName::id).containsExactlyInAnyOrderElementsOf(undeleted(0));
+    }
+
+    private static List<String> undeleted(int parity) {
+        return IntStream.range(DELETED, BIKES)
+                .filter(number -> number % 2 == parity)
+                .mapToObj(number -> "b" + number)
+                .toList();
     }
 
     private void save(Edit edit) {

@@ -22,6 +22,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
@@ -259,6 +260,37 @@ class NarrowRecoveryScenarioTest {
 
         assertThat(mostHomesHeld).isEqualTo(stage.cluster.ranges(Span.HOMES).size());
         assertThat(everything()).isEmpty();
+    }
+
+    @Test
+    void aDropThatIsHeldUpIsNoDisagreement() {
+        arrange(1, Stage.key(bike(0), PARIS));
+        lost = message -> message.getDropStep().getStep().getKind() == DropStep.Kind.ERASE;
+        var _ = stage.client.client.dropLayer("bikes");
+        stage.world.runFor(2 * SECONDS);
+
+        assertAgreement();
+        assertThat(everything()).isNotEmpty();
+    }
+
+    /** A range remembers the cuts of 64 layers. The copies of this bike's home and ground are from before its drop. */
+    @Test
+    void aDropHoldsHoweverManyLayersAreDroppedAfterIt() {
+        arrange(1, Stage.key(bike(0), PARIS));
+        stage.place(bike(0).stored().homeKey(), doomed);
+        stage.world.runFor(40 * SECONDS);
+        doomed.getLast().stop(true);
+        stage.world.runFor(3 * SECONDS);
+        await(stage.client.client.dropLayer("bikes"));
+        IntStream.range(0, 64).forEach(number -> await(stage.client.client.dropLayer("other" + number)));
+        stage.world.runFor(70 * SECONDS);
+        loseTheOthers();
+
+        operator.recover();
+
+        Map<String, String> left = everything();
+        KnownIssue.shows(
+                "dropped items", () -> assertThat(left).as("dropped items").isEmpty());
     }
 
     /** Where some disks are known to have been restored, others may have been too, and serve. */

@@ -423,7 +423,11 @@ class SoundCopyScenarioTest {
 
         Findings findings = recover();
 
-        assertThat(at(PARIS)).extracting(hit -> hit.item().id()).containsExactly("b0");
+        // Its home row is lost too, so it may have been deleted since the sound copy had it.
+        assertThat(at(PARIS)).isEmpty();
+        assertThat(operator.unsureRows)
+                .map(row -> row.getValue().toStringUtf8())
+                .containsExactly("kept");
         assertThat(findings.gone().count() + findings.setBack().count()).isZero();
         assertThat(findings.lost().getFirst().copies().getFirst().damaged()).isTrue();
     }

@@ -20,10 +20,12 @@ import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
+import dev.meander.wire.Copy;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReplicaRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range need not fit in memory. A first read takes only the rows that the tail may change by name: the notes, the
  * items that it names, and the names of the {@link KeptRows}. All others are read again a page at a time.
+ *
+ * <p>A home with a bad block is <em>partial</em>. Its tail is not applied, since without some rows that could give items other
+ * versions. It keeps only the rows that are surely its last, and a mark of 0, so that no missing row passes for a delete.
  */
 final class Rebuild {
     private static final int PAGE_BYTES = 2 << 20;
@@ -61,6 +66,7 @@ final class Rebuild {
     private final List<ReplicaRecord> records;
     private final List<Span> wanted;
     private final Set<ByteString> named;
+    private final boolean partial;
     private final boolean drops;
 
     /** The version of a home's cut depends on the writes before it, so each page needs the whole tail. */
@@ -84,7 +90,7 @@ final class Rebuild {
             RangeState.Factory factory,
             CopySource copySource,
             ReplicaRecord copy,
-            long committedIndex,
+            Copy surveyed,
             List<Span> wanted,
             LentRows lent,
             Consumer<String> failed) {
@@ -93,14 +99,17 @@ final class Rebuild {
         this.wanted = wanted;
         this.lent = lent;
         this.failed = failed;
-        this.tail = new Tail(copy, copySource::record, committedIndex);
+        this.tail = new Tail(copy, copySource::record, surveyed.getCommittedIndex());
+        Span keys = Wire.span(copy.getRange());
+        this.partial = Span.HOMES.overlaps(keys)
+                && surveyed.getDamagedList().stream().map(Wire::span).anyMatch(keys::overlaps);
         this.records = ImmutableList.<ReplicaRecord>builder()
                 .add(copy)
                 .addAll(tail.absorbed())
                 .build();
         this.named = tail.names();
-        this.drops = tail.commands().stream().anyMatch(Command::hasDrop);
-        this.dropsInHome = drops && Span.HOMES.overlaps(Wire.span(copy.getRange()));
+        this.drops = !partial && tail.commands().stream().anyMatch(Command::hasDrop);
+        this.dropsInHome = drops && Span.HOMES.overlaps(keys);
         records.forEach(record ->
                 PackedItems.unpack(record.getMeta().getPendingList()).forEach(change -> named.add(change.getName())));
     }
@@ -115,7 +124,13 @@ final class Rebuild {
             return;
         }
         load(records.iterator(), () -> {
-            metas = replayOn(dropsInHome ? held.copyOf(Span.ALL) : held).run(tail, wanted);
+            // The rows' deadlines are in the home's time.
+            RangeMeta onlyTime = RangeMeta.newBuilder()
+                    .setTime(records.getFirst().getMeta().getTime())
+                    .build();
+            metas = partial
+                    ? Collections.nCopies(wanted.size(), onlyTime)
+                    : replayOn(dropsInHome ? held.copyOf(Span.ALL) : held).run(tail, wanted);
             opened.accept(this);
         });
     }
@@ -220,7 +235,7 @@ final class Rebuild {
             public void row(Key key, byte[] name, byte[] value) {
                 if (isKept(key, name)) {
                     held.putRow(key, name, AS_STORED);
-                } else if (isHeld(key, name)) {
+                } else if (isHeld(key, name) && !partial) {
                     held.putRow(key, name, value);
                 }
                 if (Span.GROUND.contains(key)) {
@@ -229,9 +244,10 @@ final class Rebuild {
             }
         };
         Runnable read = () -> {
-            if (Span.HOMES.contains(span.start()) && first.skipped.stream().anyMatch(span::overlaps)) {
-                // Its missing rows would pass for deletes. The next survey finds the damage, and does without this
-                // copy.
+            if (!partial
+                    && Span.HOMES.contains(span.start())
+                    && first.skipped.stream().anyMatch(span::overlaps)) {
+                // Its missing rows would pass for deletes. The next survey finds the damage.
                 fail(record, "has a new bad block");
                 return;
             }
@@ -302,7 +318,7 @@ final class Rebuild {
             bytes += ROW_BYTES + name.length + value.length;
             if (isKept(key, name)) {
                 kept.putRow(key, name, value);
-            } else if (!isHeld(key, name)) {
+            } else if (!isHeld(key, name) && !(partial && badBlocks.contains(key))) {
                 rows.putRow(key, name, value);
             }
         }

@@ -208,14 +208,7 @@ public final class RecoveryService {
         open(
                 source,
                 rows::fail,
-                (copySource, copy) -> new Rebuild(
-                                replicas.states(),
-                                copySource,
-                                copy,
-                                source.getCommittedIndex(),
-                                spans,
-                                lent,
-                                rows::fail)
+                (copySource, copy) -> new Rebuild(replicas.states(), copySource, copy, source, spans, lent, rows::fail)
                         .open(built -> rows.write(
                                 built,
                                 i -> new KeptElsewhere(disks, built, ranges.get(i)),
@@ -311,13 +304,7 @@ public final class RecoveryService {
                 source,
                 failed,
                 (copySource, copy) -> new Rebuild(
-                                replicas.states(),
-                                copySource,
-                                copy,
-                                source.getCommittedIndex(),
-                                List.of(span),
-                                none,
-                                failed)
+                                replicas.states(), copySource, copy, source, List.of(span), none, failed)
                         .open(done));
     }
 

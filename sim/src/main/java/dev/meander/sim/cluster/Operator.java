@@ -1,11 +1,16 @@
 package dev.meander.sim.cluster;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.meander.protocol.ItemName;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.Recovery;
 import dev.meander.server.recovery.coordinator.RecoveryException;
 import dev.meander.server.recovery.coordinator.RestoredDisks;
+import dev.meander.server.recovery.coordinator.UnsureFile;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.Violation;
@@ -14,6 +19,8 @@ import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +66,7 @@ public final class Operator {
                     seeds.isEmpty() ? List.copyOf(all) : seeds,
                     0,
                     passBytes != 0 ? passBytes : 400 * world.between(20, 100_000),
-                    Operator.this::save,
+                    new File(),
                     this::said);
             result = recovery.start(plan, salvages, _ -> {});
         }
@@ -114,14 +121,28 @@ public final class Operator {
         this.computer = cluster.network.add("operator" + world.events(), 0);
     }
 
-    private String save(List<Change> rows, long clusterMillis) {
-        if (diskIsFull) {
-            throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
+    private final class File implements UnsureFile {
+        @Override
+        public String append(List<Change> rows, long clusterMillis) {
+            if (diskIsFull) {
+                throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
+            }
+            unsureRows.addAll(rows);
+            unsureMillis = clusterMillis;
+            world.count("recovery.rows-unsure", rows.size());
+            return computer.address();
         }
-        unsureRows.addAll(rows);
-        unsureMillis = clusterMillis;
-        world.count("recovery.rows-unsure", rows.size());
-        return computer.address();
+
+        @Override
+        public Removed remove(Map<ItemName, Long> versions) {
+            Set<ItemName> before = names();
+            unsureRows.removeIf(row -> row.getVersion() <= versions.getOrDefault(ItemName.of(row.getName()), 0L));
+            return new Removed(Sets.difference(before, names()), unsureRows.isEmpty() ? computer.address() : null);
+        }
+
+        private Set<ItemName> names() {
+            return unsureRows.stream().map(row -> ItemName.of(row.getName())).collect(toSet());
+        }
     }
 
     /** Says what a recovery would do. */

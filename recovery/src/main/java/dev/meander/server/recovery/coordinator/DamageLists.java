@@ -30,6 +30,7 @@ final class DamageLists {
     private final Set<String> files = new LinkedHashSet<>();
     private final SpanSet badBlocks = new SpanSet();
     private boolean inherited;
+    private boolean sent;
     private long cluster;
     private long serial;
     private boolean changed;
@@ -79,6 +80,13 @@ final class DamageLists {
         changed |= files.add(file);
     }
 
+    void remove(UnsureFile.Removed removed) {
+        changed |= !removed.items().isEmpty();
+        unsure.names.removeAll(removed.items());
+        unsure.count -= removed.items().size();
+        files.remove(removed.file());
+    }
+
     private boolean hasItems() {
         return setBack.count + gone.count + unsure.count > 0;
     }
@@ -113,10 +121,11 @@ final class DamageLists {
 
     /** Once they have been shown. */
     CompletableFuture<Void> forget() {
-        return !hasItems() && badBlocks.isEmpty() ? completedFuture(null) : send(Losses.newBuilder());
+        return !inherited && !sent && badBlocks.isEmpty() ? completedFuture(null) : send(Losses.newBuilder());
     }
 
     private CompletableFuture<Void> send(Losses.Builder losses) {
+        sent = true;
         return store.apply(losses.setCluster(cluster).setSerial(++serial).build());
     }
 

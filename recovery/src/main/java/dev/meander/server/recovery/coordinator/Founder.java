@@ -9,6 +9,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
@@ -85,7 +86,9 @@ final class Founder {
         for (Plan.Revival revival : plan.revivals()) {
             RangeKind kind = RangeKind.of(revival.span().start());
             // The servers' maps together know all that a copy of the roster does, and what has happened since.
-            Copy source = kind == RangeKind.CONTROL || revival.copies().isEmpty() ? null : revival.source();
+            Copy source = kind == RangeKind.CONTROL || revival.copies().isEmpty()
+                    ? damagedHome(plan, revival.span())
+                    : revival.source();
             RangeDescriptor range = describe(revival, source);
             long host = Ids.nodeOf(range.getMembers().getVoters(0));
             Revive.Builder request = source == null
@@ -108,6 +111,13 @@ final class Founder {
                 .thenCompose(_ -> session.each(
                         census.answers().keySet(),
                         node -> session.ask(node, RecoveryRequest.newBuilder().setDiscard(discard))));
+    }
+
+    /** What can be read of it names the items that the ground has lost. A server of 0.5.0 founds no home from that. */
+    private @Nullable Copy damagedHome(Plan plan, Span keys) {
+        return plan.damagedHome(keys)
+                .filter(_ -> census.allKnow(Protocol.SINCE_0_6))
+                .orElse(null);
     }
 
     /** Those that borrow are written to their servers' disks before any range is founded. */

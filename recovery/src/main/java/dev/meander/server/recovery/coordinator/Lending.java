@@ -1,6 +1,8 @@
 package dev.meander.server.recovery.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -51,6 +53,9 @@ final class Lending {
     /** The highest version that is lent of each item, for the range that is being dealt with. */
     private final Map<ByteString, Long> lent = new HashMap<>();
 
+    /** Likewise, the highest version that the best copy has, or that is a spare already. */
+    private final Map<ByteString, Long> seen = new HashMap<>();
+
     private Spares spares;
 
     /** @param batchBytes how much memory the spares that are traced at a time may take */
@@ -82,6 +87,7 @@ final class Lending {
 
     private CompletableFuture<Void> lend(Plan.Revival revival) {
         lent.clear();
+        seen.clear();
         Iterator<Plan.Loan> loans = plan.loans().stream()
                 .filter(loan -> revival.span().overlaps(loan.span()))
                 .iterator();
@@ -113,11 +119,18 @@ final class Lending {
                                                 .toList()))));
     }
 
+    /** A lagging copy's row may have been deleted since. Unless some home would know of that, it is only a spare. */
     private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
-        return gone(loan, lender, lacking)
-                .thenCompose(gone -> lend(
-                        new Spares.Source(lender, loan.span(), loan.best()),
-                        lacking.stream().filter(item -> !gone.contains(item)).toList()));
+        Spares.Source source = new Spares.Source(lender, loan.span(), loan.best());
+        boolean current = Plan.haveSameLog(lender, loan.best());
+        return gone(loan, lender, lacking).thenCompose(gone -> {
+            Map<Boolean, List<Place>> sure = lacking.stream()
+                    .filter(item -> !gone.contains(item))
+                    .collect(partitioningBy(item -> current
+                            || plan.knowsDeletes(ItemName.of(item.getName()).homeKey(), lender)));
+            return lend(source, requireNonNull(sure.get(true)))
+                    .thenCompose(_ -> addSpares(requireNonNull(sure.get(false)).iterator(), source));
+        });
     }
 
     private CompletableFuture<?> lend(Spares.Source source, List<Place> items) {
@@ -125,14 +138,14 @@ final class Lending {
         return give(source, Lend.newBuilder().addAllItems(items));
     }
 
-    /** The block may have held what removed an older row of the best copy, which then shows again. */
+    /** The block may have held what removed an older row of the best copy, which then shows again. Its item may have moved. */
     private CompletableFuture<?> prune(Plan.Loan loan, List<Place> items) {
-        return gone(loan, loan.best(), items)
-                .thenCompose(gone -> give(
-                        new Spares.Source(loan.best(), loan.span(), loan.best()),
-                        Lend.newBuilder()
-                                .addAllGone(
-                                        items.stream().filter(gone::contains).toList())));
+        Spares.Source source = new Spares.Source(loan.best(), loan.span(), loan.best());
+        return gone(loan, loan.best(), items).thenCompose(gone -> {
+            List<Place> left = items.stream().filter(gone::contains).toList();
+            return give(source, Lend.newBuilder().addAllGone(left))
+                    .thenCompose(_ -> addSpares(left.iterator(), source));
+        });
     }
 
     /** A patch in the best copy's log may take an item from a bad block to any key, and another copy have taken it. */
@@ -156,30 +169,24 @@ final class Lending {
         if (sources.isEmpty()) {
             return completedFuture(null);
         }
-        Map<ByteString, Long> seen = new HashMap<>();
         return list(revival.copies().getFirst(), revival.span(), items -> {
                     items.forEach(item -> seen.merge(item.getName(), item.getVersion(), Math::max));
                     return completedFuture(null);
                 })
                 .thenCompose(_ -> session.inTurn(
                         sources.iterator(),
-                        source -> list(
-                                source.lender(), source.span(), items -> addSpares(items.iterator(), source, seen))));
+                        source -> list(source.lender(), source.span(), items -> addSpares(items.iterator(), source))));
     }
 
     /** Nothing replaces a set-aside folder, and the comparison searches it for the items that it misses. A bad block can hide those. */
     private boolean mayHaveSpares(Spares.Source source) {
         Copy copy = source.lender();
-        Copy best = source.best();
-        boolean sameLog = copy.getRange().getId() == best.getRange().getId()
-                && copy.getLastTerm() == best.getLastTerm()
-                && copy.getLastIndex() == best.getLastIndex();
         boolean replaced = copy.getFolder().isEmpty() || Remnants.isName(copy.getFolder());
-        return !sameLog && (replaced || !damageLists.badBlocks().isEmpty());
+        return !Plan.haveSameLog(copy, source.best())
+                && (replaced || !damageLists.badBlocks().isEmpty());
     }
 
-    /** @param seen the highest version of each item in the better copies */
-    private CompletableFuture<Void> addSpares(Iterator<Place> items, Spares.Source source, Map<ByteString, Long> seen) {
+    private CompletableFuture<Void> addSpares(Iterator<Place> items, Spares.Source source) {
         while (items.hasNext()) {
             Place item = items.next();
             if (item.getVersion() > seen.getOrDefault(item.getName(), 0L)) {
@@ -187,7 +194,7 @@ final class Lending {
                 spares.add(item, source, lent.getOrDefault(item.getName(), 0L) >= item.getVersion());
             }
             if (spares.isFull()) {
-                return settleSpares().thenComposeAsync(_ -> addSpares(items, source, seen), session.loop);
+                return settleSpares().thenComposeAsync(_ -> addSpares(items, source), session.loop);
             }
         }
         return completedFuture(null);

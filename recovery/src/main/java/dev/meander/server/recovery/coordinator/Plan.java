@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param lost the keys that need new ranges
  * @param givenUp the nodes that must never serve again with their present disks
  * @param revivals in key order; together they have exactly the lost keys
- * @param damagedHomes the copies of those homes that start empty for a bad block in the best one
+ * @param damagedHomes the copies of those homes that are rebuilt from the ground for a bad block in the best one
  * @param groundWithoutCopy the ground that would start empty
  */
 record Plan(
@@ -156,6 +157,42 @@ record Plan(
                 .distinct()
                 .toList();
         return new Plan(lost, givenUp, revivals, loans, damagedHomes, withoutCopy(leaderless, parts));
+    }
+
+    /** Of a home that has no usable copy: the furthest of its damaged ones, if any. */
+    Optional<Copy> damagedHome(Span keys) {
+        return damagedHomes.stream()
+                .filter(copy -> copy.getPartsList().stream().map(Wire::span).anyMatch(keys::overlaps))
+                .findFirst();
+    }
+
+    /**
+     * Whether a home can tell if the item with this key has been deleted since a lagging copy had it. It cannot with no copy,
+     * with a bad block at that key, or from the lender's own old folder.
+     */
+    boolean knowsDeletes(Key homeKey, Copy lender) {
+        Revival home = revivals.stream()
+                .filter(revival -> revival.span.contains(homeKey))
+                .findAny()
+                .orElse(null);
+        if (home == null) {
+            return true;
+        }
+        Copy best = home.copies.isEmpty() ? damagedHome(home.span).orElse(null) : home.copies.getFirst();
+        return best != null
+                && Stream.concat(home.copies.stream(), damagedHomes.stream())
+                        .filter(copy -> haveSameLog(copy, best))
+                        .filter(copy -> copy.getFolder().isEmpty()
+                                || copy.getNode() != lender.getNode()
+                                || !copy.getFolder().equals(lender.getFolder()))
+                        .anyMatch(copy ->
+                                copy.getDamagedList().stream().map(Wire::span).noneMatch(bad -> bad.contains(homeKey)));
+    }
+
+    static boolean haveSameLog(Copy one, Copy other) {
+        return one.getRange().getId() == other.getRange().getId()
+                && one.getLastTerm() == other.getLastTerm()
+                && one.getLastIndex() == other.getLastIndex();
     }
 
     /** The ground whose best copy has a bad block there. */

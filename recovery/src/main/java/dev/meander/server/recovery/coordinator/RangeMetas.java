@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -43,6 +44,13 @@ final class RangeMetas {
         return in(Span.HOMES).stream()
                 .flatMap(home -> home.getMeta().getCutsList().stream())
                 .anyMatch(cut -> cut.getCleared() == 0);
+    }
+
+    /** Whether the item's home has closed its layer, and not yet cleared it. */
+    boolean isBeingDropped(ItemName name) {
+        return at(name.homeKey()).getMeta().getCutsList().stream()
+                .anyMatch(
+                        cut -> cut.getCleared() == 0 && cut.getDrop().getLayer().equals(name.layer()));
     }
 
     static boolean isRevived(RecoveryReply range) {

@@ -29,6 +29,7 @@ import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,7 +106,7 @@ final class Reconciler {
 
     /**
      * Counts the items on which homes and ground disagree, and changes nothing. Writes may go on: an item counts only
-     * if it looks just the same when all is read a second time.
+     * if it looks just the same when all is read a second time, and no drop of its layer was under way in between.
      */
     CompletableFuture<Long> audit() {
         long[] count = {0};
@@ -114,10 +115,18 @@ final class Reconciler {
                         pass -> disagreements(pass)
                                 .thenCompose(first -> first.isEmpty()
                                         ? completedFuture(null)
-                                        : disagreements(pass)
-                                                .thenAccept(second -> count[0] += Sets.intersection(first, second)
-                                                        .size())))
+                                        : countAgain(pass, first).thenAccept(same -> count[0] += same)))
                 .thenApply(_ -> count[0]);
+    }
+
+    private CompletableFuture<Long> countAgain(Pass pass, Set<Set<Evidence>> first) {
+        RangeMetas homes = new RangeMetas();
+        return homes.ask(session, pass.homes())
+                .thenCompose(_ -> disagreements(pass))
+                .thenApply(second -> Sets.intersection(first, second).stream()
+                        .filter(item -> !homes.isBeingDropped(
+                                ItemName.of(item.iterator().next().getName())))
+                        .count());
     }
 
     private CompletableFuture<Set<Set<Evidence>>> disagreements(Pass pass) {
@@ -256,6 +265,7 @@ final class Reconciler {
             List<Suspect> suspects, Map<ByteString, Change> found, Set<ByteString> unsure, Key counted, Report report) {
         List<Change> unsureRows = new ArrayList<>();
         List<Change> arrivals = new ArrayList<>();
+        Map<ItemName, Long> putBack = new HashMap<>();
         List<Change> departures = new ArrayList<>();
         List<Place> rows = new ArrayList<>();
         for (Suspect suspect : suspects) {
@@ -274,6 +284,7 @@ final class Reconciler {
                 harm = older || revived.contains(ItemName.of(suspect.name()).homeKey())
                         ? ItemRepair.Harm.SET_BACK
                         : ItemRepair.Harm.NONE;
+                putBack.put(ItemName.of(suspect.name()), rescued.getVersion());
                 // Under its own version, the ground would take it for a step that comes late.
                 highestVersion = Math.max(highestVersion, session.clock()) + 1;
                 arrivals.add(rescued.toBuilder().setVersion(highestVersion).build());
@@ -294,6 +305,8 @@ final class Reconciler {
         return report.damageLists
                 .save(counted)
                 .thenCompose(_ -> step(arrivals))
+                .thenRun(() -> report.putBack(putBack))
+                .thenCompose(_ -> report.damageLists.save(counted))
                 .thenCompose(_ -> step(departures))
                 .thenCompose(_ -> send(
                         Span.HOMES,
@@ -308,6 +321,7 @@ final class Reconciler {
     /**
      * Whether the ground may have forgotten a delete that came after this row, and that its home has missed. The ground to
      * which the last trace of the item leads has then forgotten later notes, and has no bad block to account for the row.
+     * Or the row is of a bad block, and {@link Lending} has not trusted it.
      */
     private boolean mayBeDeleted(Suspect suspect, Change row) {
         ItemName name = ItemName.of(suspect.name());
@@ -316,10 +330,9 @@ final class Reconciler {
                 .max(EvidenceOrder.BY_AGE)
                 .orElseThrow();
         Key key = name.groundKey(last.getCell());
+        boolean forgotten = suspect.markAt.applyAsLong(key) >= last.getVersion() && !badBlocks.contains(key);
         return (suspect.leftOut != null && suspect.leftOut.mayBeDeleted())
-                || (revived.contains(name.homeKey())
-                        && suspect.markAt.applyAsLong(key) >= last.getVersion()
-                        && !badBlocks.contains(key));
+                || (revived.contains(name.homeKey()) && (forgotten || badBlocks.contains(StepService.keyOf(row))));
     }
 
     private static Evidence evidenceOf(Change arrival) {

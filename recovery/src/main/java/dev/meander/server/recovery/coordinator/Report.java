@@ -12,6 +12,7 @@ import dev.meander.wire.Change;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,9 @@ final class Report {
 
     private final Session session;
     private final UnsureFile file;
+    /** The versions of the first rows in the file. The comparison may find again what was saved before it. */
+    private final Map<ItemName, Long> saved = new HashMap<>();
+
     private final Set<String> givenUp = new TreeSet<>();
     private List<Findings.LostRange> lost = List.of();
     private List<String> unreadable = List.of();
@@ -71,10 +75,23 @@ final class Report {
     }
 
     /** Writes the rows to the file, and lists their items. */
-    void saveUnsure(List<Change> rows) {
+    void saveUnsure(List<Change> found) {
+        List<Change> rows = found.stream()
+                .filter(row -> row.getVersion() > saved.getOrDefault(ItemName.of(row.getName()), 0L))
+                .toList();
+        rows.stream()
+                .limit(Findings.Items.NAMED - saved.size())
+                .forEach(row -> saved.put(ItemName.of(row.getName()), row.getVersion()));
         if (!rows.isEmpty()) {
             damageLists.addFile(file.append(rows, session.clusterMillis()));
             rows.forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.UNSURE));
+        }
+    }
+
+    /** These versions are back on the ground, so an import of their items' unsure rows could only set them back further. */
+    void putBack(Map<ItemName, Long> versions) {
+        if (!versions.isEmpty()) {
+            damageLists.remove(file.remove(versions));
         }
     }
 

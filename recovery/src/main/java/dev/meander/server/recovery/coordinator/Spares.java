@@ -32,7 +32,12 @@ final class Spares {
     private static final long MAX_SENT_BYTES = 4 << 20;
 
     /** The keys of one lagging copy, and the copy that their new range is founded from. */
-    record Source(Copy lender, Span span, Copy best) {}
+    record Source(Copy lender, Span span, Copy best) {
+        /** Its spares are rows of the best copy itself, which had left their keys and show through a bad block. */
+        boolean showsThrough() {
+            return lender.equals(best);
+        }
+    }
 
     static final class Spare {
         final Place place;
@@ -89,13 +94,20 @@ final class Spares {
 
         /** Whether its last known write has taken it to a bad block, or is a patch that may have started in one. */
         boolean leadsTo(SpanSet badBlocks, Set<Long> patches) {
-            if (trace == null || trace.getVersion() <= place.getVersion() || !leadsOn(trace)) {
+            if (source.showsThrough() || trace == null || trace.getVersion() <= place.getVersion() || !leadsOn(trace)) {
                 return false;
             }
             Change pending = trace.getPending();
             return badBlocks.contains(name().groundKey(trace.getCell()))
                     || patches.contains(trace.getVersion())
                     || (pending.hasPatch() && badBlocks.contains(name().groundKey(StepService.cellOf(pending))));
+        }
+
+        /** Whether that is this very row, which the new range will not have. */
+        private boolean isShownBy(Evidence evidence) {
+            return source.showsThrough()
+                    && evidence.getKind() == Evidence.Kind.ITEM
+                    && evidence.getVersion() == place.getVersion();
         }
 
         private boolean isMadeObsoleteBy(Evidence evidence) {
@@ -162,7 +174,7 @@ final class Spares {
     /** Of any item. */
     void learn(Evidence evidence) {
         Spare spare = byName.get(evidence.getName());
-        if (spare == null) {
+        if (spare == null || spare.isShownBy(evidence)) {
             return;
         }
         spare.obsolete |= spare.isMadeObsoleteBy(evidence);
