@@ -36,12 +36,17 @@ final class DrainCommand extends ClientCommand {
                 if (reply.getReplicasLeft() != left && !cancel) {
                     left = reply.getReplicasLeft();
                     progressNanos = System.nanoTime();
-                    terminal().say("Replicas left on " + name + ": " + left);
+                    terminal()
+                            .say("Replicas left on " + name + ": " + left
+                                    + (left == 0 ? ". Waiting until others have any history that it holds." : ""));
                 } else if (System.nanoTime() - progressNanos > STUCK_AFTER.toNanos()) {
                     throw new MeanderException(
                             ErrorCode.UNAVAILABLE,
-                            "nothing has left " + name + " for " + STUCK_AFTER.toMinutes()
-                                    + " minutes. The drain stays in force; status says what holds it up");
+                            left == 0
+                                    ? "the history on " + name + " has not been copied in " + STUCK_AFTER.toMinutes()
+                                            + " minutes: it is large, or a server is down, cut off or full. The drain stays in force; run this again"
+                                    : "nothing has left " + name + " for " + STUCK_AFTER.toMinutes()
+                                            + " minutes. The drain stays in force; status says what holds it up");
                 }
                 Thread.sleep(POLL);
             }

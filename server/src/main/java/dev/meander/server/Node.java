@@ -48,10 +48,10 @@ import dev.meander.server.restore.RestoreService;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Report;
 import dev.meander.wire.Warmth;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used on its loop, but for searches, which may have threads of their own. */
@@ -157,7 +157,7 @@ public final class Node {
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
-        this.cluster = new ClusterService(host, network.grants(), this::historySources);
+        this.cluster = new ClusterService(host, network.grants(), this::describeHistory);
         this.feeds = new HistoryService(shared, replicas, cluster::call);
         this.maps = new MapService(host);
         this.recovery = new RecoveryService(shared, host, replicas.admin(), owner.setAside());
@@ -234,8 +234,8 @@ public final class Node {
         return replicas.overlapping(Span.GROUND);
     }
 
-    private Set<Long> historySources() {
-        return feeds.sources();
+    private void describeHistory(Report.Builder report) {
+        feeds.describe(report);
     }
 
     private void found() {

@@ -126,22 +126,86 @@ class FeedScenarioTest {
         }
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MILLIS);
 
-        for (Machine machine : old) {
-            ControlRequest drain = ControlRequest.newBuilder()
-                    .setDrain(DrainRequest.newBuilder().setName(machine.toString()))
-                    .build();
-            CompletableFuture<ControlReply> reply;
-            do {
-                stage.world.runFor(100 * MILLIS);
-                assertThat(stage.world.now()).isLessThan(600 * SECONDS);
-                reply = stage.client.client.control(drain);
-                stage.cluster.await("an answer", 30, reply::isDone);
-            } while (!reply.join().getDrain().getDone());
-            machine.stop(true);
-        }
+        old.forEach(machine -> drainAndStop(stage, machine));
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cut off", "stopped", "short of room", "whose sources are down"})
+    void aDrainWaitsForNewServersThatAre(String trouble) {
+        Stage stage = new Stage(22, 9, Map.of("repair.after-ms", "40000"));
+        List<Machine> old = stage.cluster.machines.subList(3, 6);
+        List<Machine> next = stage.cluster.machines.subList(6, 9);
+        stage.place(IN_PARIS, old);
+        Follower follower = follow(stage, false);
+        stage.put(bike(0), PARIS);
+        stage.cluster.network.setCensor(
+                message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
+        stage.place(IN_PARIS, next);
+        old.forEach(machine -> isDrained(stage, machine));
+        stage.world.runFor(20 * SECONDS);
+
+        switch (trouble) {
+            case "stopped" -> {
+                stage.leader(IN_PARIS).stop(true);
+                stage.cluster.network.setCensor(message -> message);
+            }
+            case "short of room" -> stage.cluster.machines.forEach(machine -> machine.drive.nearlyFull = 1);
+            case "whose sources are down" -> old.forEach(machine -> machine.stop(true));
+            default -> {}
+        }
+        for (int second = 0; second < (trouble.equals("stopped") ? 30 : 60); second++) {
+            stage.world.runFor(SECONDS);
+            assertThat(old).noneMatch(machine -> isDrained(stage, machine));
+            assertThat(stage.problems()).noneMatch(problem -> problem.contains("are drained"));
+        }
+
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.machines.forEach(machine -> machine.drive.nearlyFull = 0);
+        stage.cluster.machines.stream()
+                .filter(machine -> !stage.cluster.running().contains(machine))
+                .forEach(Machine::start);
+        old.forEach(machine -> drainAndStop(stage, machine));
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(1);
+    }
+
+    @Test
+    void butNotForWhatADeadServerHasAndTheOthersHaveDeleted() {
+        Stage stage = new Stage(23, 4, Map.of("history.mb", "1"));
+        fillHistory(stage);
+        Machine dead = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS)).getFirst();
+        dead.stop(true);
+        stage.world.runFor(5 * SECONDS);
+
+        for (int second = 0; !isDrained(stage, dead); second++) {
+            assertThat(second).isLessThan(20);
+            stage.world.runFor(SECONDS);
+        }
+    }
+
+    @Test
+    void aFullHistoryThatIsCopiedLosesItsOldestChangesAndNotItsNewest() {
+        Stage stage = new Stage(24, 6, Map.of("history.mb", "1"));
+        List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
+        fillHistory(stage);
+        Follower follower = follow(stage, false);
+        stage.put(bike(1), PARIS);
+
+        stage.cluster.network.setCensor(
+                message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
+        stage.moveAway(IN_PARIS);
+        stage.client.writeNow(new Edit(bike(1), PARIS, 200_000, Change.Condition.NONE));
+        stage.cluster.network.setCensor(message -> message);
+        old.forEach(machine -> drainAndStop(stage, machine));
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(2);
+        assertThat(stage.cluster.running())
+                .allSatisfy(machine ->
+                        assertThat(machine.node().historyUse().bytes()).isBetween(900_000L, 1L << 20));
     }
 
     @Test
@@ -585,6 +649,31 @@ class FeedScenarioTest {
         if (Barriers.isInForce(stage.cluster.rangeOf(IN_PARIS))) {
             new BarrierCommands(stage.cluster).end(0);
         }
+    }
+
+    private static void fillHistory(Stage stage) {
+        call(stage, BIKES);
+        for (int i = 0; i < 30; i++) {
+            stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
+        }
+        stage.world.runFor(5 * SECONDS);
+    }
+
+    static void drainAndStop(Stage stage, Machine machine) {
+        do {
+            stage.world.runFor(100 * MILLIS);
+            assertThat(stage.world.now()).isLessThan(600 * SECONDS);
+        } while (!isDrained(stage, machine));
+        machine.stop(true);
+    }
+
+    /** Also asks for that. */
+    private static boolean isDrained(Stage stage, Machine machine) {
+        CompletableFuture<ControlReply> reply = stage.client.client.control(ControlRequest.newBuilder()
+                .setDrain(DrainRequest.newBuilder().setName(machine.toString()))
+                .build());
+        stage.cluster.await("an answer", 30, reply::isDone);
+        return reply.join().getDrain().getDone();
     }
 
     /** Each of its servers finds that a new block is damaged. */

@@ -87,6 +87,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                     new Commit(manifest.latest().sequence() + 1, checkpoint, found.doubtfulTail(), stored.runs.ids());
             patience.run(() -> manifest.write(again, Map.of()));
             files.deleteStrays();
+            history.mend();
             segments.settle(contents, patience);
         };
         store = new Store(files, stored.runs, manifest, medium.leastSliceBytes(), space, reporter, workers);

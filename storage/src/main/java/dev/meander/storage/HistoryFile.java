@@ -1,19 +1,23 @@
 package dev.meander.storage;
 
+import static dev.meander.storage.HistoryEdit.SEGMENT_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,33 +26,52 @@ import java.util.stream.Stream;
 /**
  * The history file, as segments of a fixed size that are named by their numbers. Other servers have the same history, so
  * it holds up no checkpoint: what does not fit on the disk is left out, and its reader's checksum then fails.
+ *
+ * <p>An append begins in a page that has committed bytes, and a loss of power may spoil all of that page. So those bytes
+ * are first saved in a {@link PageCopy}, and the next start puts them back.
  */
 final class HistoryFile {
     static final String FOLDER = "history";
-    private static final int SEGMENT_BYTES = 4 << 20;
 
     private final Path dir;
     private final Space space;
+    private final Path pageCopy;
 
-    /** The segments before this one are known to be deleted. */
-    private long firstSegment;
+    /** Whether this process has synced their names. */
+    private boolean hasFolder;
+
+    private boolean hasPageCopy;
 
     HistoryFile(Path data, Space space) {
         this.dir = data.resolve(FOLDER);
         this.space = space;
+        this.pageCopy = dir.resolve("page");
+    }
+
+    /** At the start, before any other write. */
+    void mend() throws IOException {
+        if (Presence.exists(pageCopy)) {
+            space.unlessFull(this::putPageBack);
+        }
     }
 
     /** On the store's thread, before the commit that names these bytes. */
     void write(List<HistoryEdit> edits) throws IOException {
-        Set<Long> written = new TreeSet<>();
+        List<HistoryEdit.Append> appends = new ArrayList<>();
+        RangeSet<Long> unused = TreeRangeSet.create();
         for (HistoryEdit edit : edits) {
             switch (edit) {
-                case HistoryEdit.Trim(long offset) -> deleteBefore(offset / SEGMENT_BYTES);
-                case HistoryEdit.Append append -> space.unlessFull(() -> append(append, written));
+                case HistoryEdit.Delete(long start, long end) -> unused.add(Range.closedOpen(start, end));
+                case HistoryEdit.Append append -> appends.add(append);
             }
         }
-        if (!written.isEmpty()) {
-            space.unlessFull(() -> makeDurable(written));
+        delete(unused);
+        appends.removeIf(append -> unused.contains(append.offset()));
+        if (!appends.isEmpty()) {
+            space.unlessFull(() -> {
+                prepare(appends.getFirst().offset());
+                writeDurably(appends);
+            });
         }
     }
 
@@ -58,8 +81,9 @@ final class HistoryFile {
         for (int done = 0; done < length; done += pieceAt(offset + done, length - done)) {
             long at = offset + done;
             try (FileChannel file = FileChannel.open(path(at / SEGMENT_BYTES), READ)) {
-                var _ = Channels.newInputStream(file.position(at % SEGMENT_BYTES))
-                        .readNBytes(bytes, done, pieceAt(at, length - done));
+                ByteBuffer piece =
+                        ByteBuffer.wrap(bytes, done, pieceAt(at, length - done)).slice();
+                while (piece.hasRemaining() && file.read(piece, at % SEGMENT_BYTES + piece.position()) > 0) {}
             } catch (NoSuchFileException deleted) {
                 break;
             }
@@ -67,10 +91,49 @@ final class HistoryFile {
         return bytes;
     }
 
-    private void append(HistoryEdit.Append append, Set<Long> written) throws IOException {
-        if (!Presence.exists(dir)) {
+    private void prepare(long offset) throws IOException {
+        if (!hasFolder) {
             OwnerOnly.createDirectories(dir);
+            Durable.entry(dir);
+            hasFolder = true;
         }
+        int committed = (int) (offset % Sector.PAGE_BYTES);
+        if (committed > 0) {
+            long page = offset - committed;
+            Durable.write(pageCopy, PageCopy.of(page, read(page, committed)), CREATE, WRITE);
+            if (!hasPageCopy) {
+                Durable.entry(pageCopy);
+                hasPageCopy = true;
+            }
+        }
+    }
+
+    /** Also if it looks whole, as it may in the page cache alone. The rest of it may have been committed since, so all is saved first. */
+    private void putPageBack() throws IOException {
+        HistoryEdit.Append saved = PageCopy.read(pageCopy).orElse(null);
+        if (saved != null && Presence.exists(path(saved.offset() / SEGMENT_BYTES))) {
+            ByteBuffer page = ByteBuffer.wrap(read(saved.offset(), Sector.PAGE_BYTES))
+                    .put(saved.bytes())
+                    .clear();
+            Durable.replace(pageCopy, PageCopy.of(saved.offset(), page.array()));
+            writeDurably(List.of(new HistoryEdit.Append(saved.offset(), page)));
+        }
+        Files.delete(pageCopy);
+        Durable.entry(pageCopy); // 0.5.0 would append to the page, and leave the copy.
+    }
+
+    private void writeDurably(List<HistoryEdit.Append> appends) throws IOException {
+        Set<Long> written = new TreeSet<>();
+        try {
+            for (HistoryEdit.Append append : appends) {
+                append(append, written);
+            }
+        } finally {
+            makeDurable(written);
+        }
+    }
+
+    private void append(HistoryEdit.Append append, Set<Long> written) throws IOException {
         int length = append.bytes().remaining();
         for (int done = 0; done < length; ) {
             long at = append.offset() + done;
@@ -84,22 +147,21 @@ final class HistoryFile {
 
     private void makeDurable(Set<Long> segments) throws IOException {
         for (long segment : segments) {
-            if (segment >= firstSegment) {
-                try (FileChannel file = FileChannel.open(path(segment), WRITE)) {
-                    Sync.DATA.sync(file);
-                }
+            try (FileChannel file = FileChannel.open(path(segment), WRITE)) {
+                Sync.DATA.sync(file);
             }
         }
         Durable.directory(dir);
     }
 
-    private void deleteBefore(long segment) throws IOException {
-        if (segment > firstSegment && Presence.exists(dir)) {
-            firstSegment = segment;
+    private void delete(RangeSet<Long> unused) throws IOException {
+        if (!unused.isEmpty() && Presence.exists(dir)) {
             try (Stream<Path> files = Files.list(dir)) {
                 for (Path file : files.toList()) {
                     Long number = Longs.tryParse(file.getFileName().toString());
-                    if (number != null && number < segment) {
+                    if (number != null
+                            && unused.encloses(
+                                    Range.closedOpen(number * SEGMENT_BYTES, (number + 1) * SEGMENT_BYTES))) {
                         Files.delete(file);
                     }
                 }

@@ -29,20 +29,22 @@ class HistoryFileTest {
         try (Driver driver = new Driver(dir, Driver.SMALL)) {
             assertThat(Arrays.mismatch(read(driver, 0, bytes.length), bytes)).isEqualTo(-1);
 
-            edit(driver, new HistoryEdit.Trim(9 * MIB));
+            edit(driver, new HistoryEdit.Delete(MIB, 9 * MIB));
+            assertThat(dir.resolve("data/history").toFile().list()).containsOnly("0", "2");
+            edit(driver, new HistoryEdit.Delete(0, 9 * MIB));
             assertThat(dir.resolve("data/history").toFile().list()).hasSize(1);
             assertThat(read(driver, 0, 100)).containsOnly(0);
             assertThat(read(driver, 9 * MIB, 100)).isEqualTo(Arrays.copyOfRange(bytes, 9 * MIB, 9 * MIB + 100));
         }
     }
 
-    private static void edit(Driver driver, HistoryEdit edit) {
+    static void edit(Driver driver, HistoryEdit edit) {
         Changes changes = new Changes();
         changes.editHistory(edit);
         driver.checkpoint(changes);
     }
 
-    private static byte[] read(Driver driver, int offset, int length) {
+    static byte[] read(Driver driver, int offset, int length) {
         List<byte[]> read = new ArrayList<>();
         driver.await(done -> driver.disk.readHistory(offset, length, bytes -> {
             read.add(bytes);

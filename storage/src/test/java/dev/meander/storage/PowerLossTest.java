@@ -123,6 +123,27 @@ class PowerLossTest {
         }
     }
 
+    @Test
+    void aTornAppendSpoilsNoEarlierHistory() throws IOException {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            Path root = Files.createDirectory(temp.toRealPath().resolve("volume-" + attempt));
+            VolatileVolume volume = new VolatileVolume(root, random);
+            Path dir = new WatchedFileSystem(volume).watch(root.resolve("server"));
+            try (Driver driver = new Driver(dir, SHORT)) {
+                HistoryFileTest.edit(driver, new HistoryEdit.Append(0, ByteBuffer.wrap(history(1))));
+                volume.stopAfter(attempt % 10);
+                HistoryFileTest.edit(driver, new HistoryEdit.Append(history(1).length, ByteBuffer.wrap(history(1))));
+            } catch (IOException | IllegalStateException e) {
+                assertThat(volume.hasStopped()).isTrue();
+            }
+            volume.losePower(0.5, 1);
+            volume.stopAfter(Long.MAX_VALUE);
+            try (Driver driver = new Driver(dir, SHORT)) {
+                assertThat(HistoryFileTest.read(driver, 0, history(1).length)).isEqualTo(history(1));
+            }
+        }
+    }
+
     /** Format 1 ends its groups anywhere in a page. */
     @Test
     void neitherAMigrationNorTheFirstNewGroupPutsAnOldOneAtRisk() throws IOException {
@@ -231,6 +252,9 @@ class PowerLossTest {
             changes.putRow(new Key(number % KEYS, 0), NAME, value(number));
         }
         changes.putRecord(0, value(last));
+        int saved = history(retired).length;
+        changes.editHistory(
+                new HistoryEdit.Append(saved, ByteBuffer.wrap(history(last)).position(saved)));
         driver.disk.checkpoint(changes, () -> checkpointed = last);
         if (random.nextBoolean()) {
             driver.await(done -> driver.disk.read(Span.CONTROL, (_, _, _) -> {}, _ -> done.run(), done));
@@ -256,6 +280,9 @@ class PowerLossTest {
             rows.put(key, Model.describe(key, NAME, value(number)));
         }
         assertThat(driver.read(Span.ALL)).containsExactlyElementsOf(rows.values());
+        byte[] history = history(retired);
+        assertThat(Arrays.mismatch(HistoryFileTest.read(driver, 0, history.length), history))
+                .isEqualTo(-1);
         return retired;
     }
 
@@ -299,6 +326,13 @@ class PowerLossTest {
         byte[] value = new byte[8 + (int) (number * 7919 % (number % 3 == 0 ? 12_000 : 900))];
         Arrays.fill(value, (byte) number);
         return ByteBuffer.wrap(value).putLong(number).array();
+    }
+
+    /** What the batches up to that one have recorded. Every eighth ends a page. */
+    private static byte[] history(long last) {
+        byte[] bytes = new byte[(int) last * 512];
+        new Random(1).nextBytes(bytes);
+        return bytes;
     }
 
     private static long number(byte[] value) {

@@ -14,12 +14,11 @@ import dev.meander.wire.JoinRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.OrderBatch;
+import dev.meander.wire.Report;
 import dev.meander.wire.StatusRequest;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server's part in the cluster: it joins, reports, gossips, and takes charge while it leads the control range. */
@@ -41,15 +40,15 @@ public final class ClusterService {
     private @Nullable Controller controller;
     private int forwarded;
 
-    /** @param historySources the nodes from which this server has yet to copy history, whose drains wait for that */
-    public ClusterService(Host host, AccessGrants grants, Supplier<Set<Long>> historySources) {
+    /** @param history adds to a report what drains must know of this server's history */
+    public ClusterService(Host host, AccessGrants grants, Consumer<Report.Builder> history) {
         this.host = host;
         this.grants = grants;
         route = new ControlRoute(host, this::answerHere);
         stalls = new Stalls(host.config().settings().nanos(Setting.TICK_MS));
         gossip = new Gossip(host);
         access = new AccessFollower(host, grants, route, gossip);
-        reporter = new Reporter(host, route, stalls, access, historySources);
+        reporter = new Reporter(host, route, stalls, access, history);
         membership = new Membership(host, reporter::serversUp, gossip::isInTouch);
         reports = new ReportQueue(host.loop());
     }

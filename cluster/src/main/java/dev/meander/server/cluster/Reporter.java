@@ -14,7 +14,7 @@ import dev.meander.wire.TimeBounds;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the control range's leader that this server lives, and how the ranges that it leads are doing. */
@@ -28,7 +28,7 @@ final class Reporter {
     private final ControlRoute route;
     private final Stalls stalls;
     private final AccessFollower access;
-    private final Supplier<Set<Long>> historySources;
+    private final Consumer<Report.Builder> history;
     /** By range id: what the leader of this epoch is known to have. */
     private Map<Long, RangeHint> told = Map.of();
 
@@ -49,9 +49,9 @@ final class Reporter {
     /** Likewise its copy of the cluster time, if it had any. */
     private @Nullable TimeBounds kept;
 
-    Reporter(Host host, ControlRoute route, Stalls stalls, AccessFollower access, Supplier<Set<Long>> historySources) {
+    Reporter(Host host, ControlRoute route, Stalls stalls, AccessFollower access, Consumer<Report.Builder> history) {
         this.access = access;
-        this.historySources = historySources;
+        this.history = history;
         this.stalls = stalls;
         this.host = host;
         this.route = route;
@@ -89,7 +89,8 @@ final class Reporter {
                 .setTight(!host.hasRoomToSpare())
                 .setDisk(host.diskState());
         Map<Long, RangeHint> led = new HashMap<>();
-        Set<Long> sources = historySources.get();
+        history.accept(report);
+        Set<Long> sources = Set.copyOf(report.getHistorySourcesList());
         // A drain must hear of it before the move ends.
         boolean news = sources.stream().anyMatch(node -> !toldSources.contains(node) && isDraining(node));
         for (Host.LocalRange local : host.ranges()) {
@@ -111,7 +112,6 @@ final class Reporter {
         if (send) {
             waiting = true;
             toldSources = sources;
-            report.addAllHistorySources(sources);
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report.setWritableNanos(host.writableNanos()));
             access.describe(report);

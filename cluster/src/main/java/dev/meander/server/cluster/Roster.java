@@ -1,5 +1,7 @@
 package dev.meander.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.meander.placement.ClusterState.Room;
@@ -60,6 +62,10 @@ final class Roster {
         List<Long> detoured = List.of();
         List<Long> relayedTo = List.of();
         List<Long> historySources = List.of();
+        boolean hasHistory;
+        /** While it is draining: when it was first seen without a replica. */
+        long emptiedNanos = Long.MAX_VALUE;
+
         long relay;
 
         Member(Server server, long nanos) {
@@ -132,6 +138,8 @@ final class Roster {
                             server.getName(), (name, holder) -> holder.getId() == server.getId() ? null : holder);
                 }
             }
+            boolean emptied = server.getState() == Server.State.DRAINING && !hasReplicas(member);
+            member.emptiedNanos = emptied ? Math.min(now, member.emptiedNanos) : Long.MAX_VALUE;
             if (isUp(member, now)) {
                 up++;
                 work += member.work;
@@ -231,10 +239,20 @@ final class Roster {
         return now - member.fullNanos > waitMillis * Timing.MILLI ? Room.LONG_FULL : Room.FULL;
     }
 
-    /** Whether a server that is up has yet to copy history from this one. */
+    /**
+     * Whether a server with replicas may have yet to copy history from this one, which is draining. Only a report from after the
+     * last move says that it has not.
+     */
     boolean isHistorySource(Server server) {
-        long now = host.loop().nanos();
-        return inOrder.stream().anyMatch(member -> member.historySources.contains(server.getId()) && isUp(member, now));
+        Member source = requireNonNull(members.get(server.getId()));
+        return inOrder.stream()
+                .filter(member -> member.historySources.contains(server.getId())
+                        || (source.hasHistory && !(member.heard && member.servedNanos > source.emptiedNanos)))
+                .anyMatch(member -> holdsItsName(member.server) && hasReplicas(member));
+    }
+
+    private boolean hasReplicas(Member member) {
+        return host.map().replicaCounts().on(member.server.getId()) > 0;
     }
 
     /** Of every server that holds a name, running or not. */
@@ -278,7 +296,9 @@ final class Roster {
             Server.State state = member.server.getState();
             long id = member.server.getId();
             boolean left = (state == Server.State.REPLACED && !mayGetItsNameBack(member, now))
-                    || (state == Server.State.DRAINING && now - member.heardNanos > drainedNanos);
+                    || (state == Server.State.DRAINING
+                            && now - member.heardNanos > drainedNanos
+                            && !isHistorySource(member.server));
             boolean outdated = isRunning(member, now) && member.disk.getVerdict() == DiskState.Verdict.OUTDATED;
             if (now - member.steadyNanos > Timing.silence(host.map())
                     && (outdated ? ranges.isDispensable(id) : left && ranges.isUnused(id))) {
@@ -359,6 +379,7 @@ final class Roster {
         member.busy = report.getBusy();
         member.setup = report.getSetup();
         member.historySources = report.getHistorySourcesList();
+        member.hasHistory = report.getHasHistory();
         member.catchingUp = report.getCatchingUp();
         member.tight = report.getTight();
         member.fullNanos = member.full ? member.fullNanos : now;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Describes the cluster for people. */
 final class StatusReport {
@@ -72,14 +73,19 @@ final class StatusReport {
     }
 
     /** Once every range has been added, and inspected for problems. */
-    ClusterStatus current(Problems problems, RangeTracker.View view, boolean planned, long silenceNanos) {
+    ClusterStatus current(
+            Problems problems,
+            RangeTracker.View view,
+            boolean planned,
+            long silenceNanos,
+            Predicate<Server> isHistorySource) {
         for (ServerState server : servers) {
             ClusterStatus.Node.Builder node = nodes.get(server.server().getId());
             if (node != null) {
                 node.setState(stateOf(
                         server,
                         problems.diskOf(node.getId()),
-                        node.getReplicas(),
+                        holder -> node.getReplicas() > 0 || isHistorySource.test(holder),
                         problems.isUnheard(server, silenceNanos)));
             }
         }
@@ -118,8 +124,8 @@ final class StatusReport {
         ranges.forEach(range -> report.add(range, false));
         report.nodes.computeIfPresent(
                 host.self().getId(),
-                (id, node) ->
-                        node.setState(stateOf(new ServerState(host.self(), true, 0), host.diskState(), 1, false)));
+                (id, node) -> node.setState(
+                        stateOf(new ServerState(host.self(), true, 0), host.diskState(), _ -> true, false)));
         report.describe(host.self().getId(), host.setup(), !host.hasCaughtUp());
         report.status.setClusterVersion(host.version().current());
         List<ClusterStatus.Problem> own = new Problems(
@@ -150,14 +156,14 @@ final class StatusReport {
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;
     }
 
-    private static String stateOf(ServerState server, DiskState disk, int replicas, boolean unheard) {
+    private static String stateOf(ServerState server, DiskState disk, Predicate<Server> isNeeded, boolean unheard) {
         if (disk.getVerdict() != DiskState.Verdict.CONFIRMED) {
             return disk.getVerdict() == DiskState.Verdict.OUTDATED
                     ? "outdated"
                     : disk.getAwaitsRoom() ? "full" : disk.getAwaitedCount() > 0 ? "waiting" : "starting";
         }
         boolean draining = server.server().getState() == Server.State.DRAINING;
-        if (draining && replicas == 0) {
+        if (draining && !isNeeded.test(server.server())) {
             return "drained";
         }
         if (!server.up()) {

@@ -87,7 +87,7 @@ final class Statuses {
                                 silenceNanos)),
                 () -> {
                     report.addSetups(heard, host.version().current());
-                    publish(report.current(problems, view, planned, silenceNanos));
+                    publish(report.current(problems, view, planned, silenceNanos, roster::isHistorySource));
                 }));
     }
 

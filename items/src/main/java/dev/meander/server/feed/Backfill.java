@@ -3,6 +3,8 @@ package dev.meander.server.feed;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
@@ -50,6 +52,12 @@ final class Backfill {
     /** The nodes that have failed a call in this pass. */
     private final Set<Long> silent = new HashSet<>();
 
+    /** Those that could not be asked for a part which this pass has left out. */
+    private final Set<Long> owing = new HashSet<>();
+
+    /** Those whose history no checkpoint holds yet. */
+    private final Set<Long> unsaved = new HashSet<>();
+
     private long tenuresSeen = -1;
     private long retryNanos = Long.MAX_VALUE;
     private boolean running;
@@ -65,16 +73,18 @@ final class Backfill {
             tenuresSeen = log.coverage().tenuresBegun();
             retryNanos = Long.MAX_VALUE;
             silent.clear();
+            owing.clear();
             gaps = findGaps();
             next();
         }
     }
 
-    /** The nodes that it has yet to ask for some history. */
+    /** The nodes that may have history which this server needs, and does not have on its disk. */
     Set<Long> sources() {
-        return Stream.concat(gaps.stream(), hasNewTenure() ? findGaps().stream() : Stream.empty())
-                .flatMap(gap -> gap.holders().stream())
-                .collect(toCollection(TreeSet::new));
+        Set<Long> nodes = new TreeSet<>(Sets.union(owing, unsaved));
+        Iterables.concat(gaps, hasNewTenure() ? findGaps() : List.of()).forEach(gap -> nodes.addAll(gap.holders()));
+        nodes.remove(services.node());
+        return nodes;
     }
 
     private boolean hasNewTenure() {
@@ -95,6 +105,7 @@ final class Backfill {
 
     private void next() {
         if (!gaps.isEmpty() && !replicas.persistence().hasRoom()) {
+            gaps.forEach(gap -> owing.addAll(gap.holders()));
             gaps.clear();
             retryLater();
         }
@@ -109,13 +120,31 @@ final class Backfill {
                             .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
                             .sorted(Comparator.comparing(gap -> gap.span().start()))
                             .toList());
+        } else if (!unsaved.isEmpty()) {
+            running = true;
+            save(() -> running = false);
         }
+    }
+
+    /** Nothing is copied until it has. */
+    private void save(Runnable then) {
+        replicas.persistence().checkpointSoon(() -> {
+            unsaved.clear();
+            then.run();
+        });
     }
 
     /** What is left of it that some server may have. */
     private Stream<Gap> askable(Gap whole) {
         return whole.leftBy(log.coverage())
-                .flatMap(gap -> sourceOf(gap) != 0 ? Stream.of(gap) : askable(gap.from(gap.offeredFrom())));
+                .flatMap(gap -> sourceOf(gap) != 0 ? Stream.of(gap) : askable(withoutStart(gap)));
+    }
+
+    private Gap withoutStart(Gap gap) {
+        if (gap.isStartMissed()) {
+            gap.unasked().filter(silent::contains).forEach(owing::add);
+        }
+        return gap.from(gap.offeredFrom());
     }
 
     private long sourceOf(Gap gap) {
@@ -155,13 +184,8 @@ final class Backfill {
                             } else if (!take(source, asked, reply.getHistoryReply())) {
                                 // A full history moves on, and its start must be asked for before it has.
                                 next();
-                            } else if (log.awaitsCheckpoint()
-                                    || gaps.stream()
-                                            .flatMap(this::askable)
-                                            .findAny()
-                                            .isEmpty()) {
-                                replicas.persistence()
-                                        .checkpointSoon(() -> services.loop().schedule(rest, this::next));
+                            } else if (log.awaitsCheckpoint()) {
+                                save(() -> services.loop().schedule(rest, this::next));
                             } else {
                                 services.loop().schedule(rest, this::next);
                             }
@@ -196,6 +220,7 @@ final class Backfill {
                     asked.getFirst().after(),
                     reply.getThrough(),
                     replicas.persistence().changes());
+            unsaved.add(source);
         }
         return !keys.isEmpty();
     }

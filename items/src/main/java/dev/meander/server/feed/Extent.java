@@ -213,6 +213,7 @@ final class Extent {
         return reply.addMissesBuilder()
                 .setIndex(index)
                 .setSpan(Wire.of(span))
+                .setTrimmed(replicas.history.coverage().trimmed())
                 .setOutdated(replicas.history.coverage().isOutdated(request.getAfter()));
     }
 }

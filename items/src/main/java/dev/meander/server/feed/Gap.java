@@ -17,19 +17,20 @@ import java.util.stream.Stream;
  * @param holders the nodes that may have it
  * @param asked those that lack its start
  * @param offeredFrom the earliest later time from which one of those has it, or its end
+ * @param trimmed the latest time up to which one of those has deleted its history
  */
-record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked, long offeredFrom) {
+record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked, long offeredFrom, long trimmed) {
     static Gap before(Tenure tenure, Set<Long> holders) {
         // A request for the time after 0 is of another kind.
-        return new Gap(Wire.span(tenure.getSpan()), 1, tenure.getFrom(), holders, Set.of(), tenure.getFrom());
+        return new Gap(Wire.span(tenure.getSpan()), 1, tenure.getFrom(), holders, Set.of(), tenure.getFrom(), 0);
     }
 
     Gap within(Span keys) {
-        return new Gap(keys, after, until, holders, asked, offeredFrom);
+        return new Gap(keys, after, until, holders, asked, offeredFrom, trimmed);
     }
 
     Gap from(long time) {
-        return new Gap(span, time, until, holders, Set.of(), until);
+        return new Gap(span, time, until, holders, Set.of(), until, 0);
     }
 
     Gap missedBy(long node, HistoryReply.Miss miss) {
@@ -39,7 +40,13 @@ record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked
                 until,
                 Sets.union(holders, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
                 Sets.union(asked, Set.of(node)).immutableCopy(),
-                miss.getHasFrom() == 0 ? offeredFrom : Math.min(offeredFrom, miss.getHasFrom()));
+                miss.getHasFrom() == 0 ? offeredFrom : Math.min(offeredFrom, miss.getHasFrom()),
+                Math.max(trimmed, miss.getTrimmed()));
+    }
+
+    /** Whether those that were asked lack more of its start than what has grown too old to keep. */
+    boolean isStartMissed() {
+        return offeredFrom > trimmed;
     }
 
     Stream<Long> unasked() {

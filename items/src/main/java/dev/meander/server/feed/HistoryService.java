@@ -14,9 +14,9 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.Message;
+import dev.meander.wire.Report;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayDeque;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -82,9 +82,9 @@ public final class HistoryService {
         services.counters().history = replicas.history.use(waiters.size());
     }
 
-    /** The nodes from which this server has yet to copy history. */
-    public Set<Long> sources() {
-        return backfill.sources();
+    /** Says what drains must wait for. */
+    public void describe(Report.Builder report) {
+        report.addAllHistorySources(backfill.sources()).setHasHistory(replicas.history.bytes() > 0);
     }
 
     /** Spans must be in order and apart, so that a request meets each replica about once. */

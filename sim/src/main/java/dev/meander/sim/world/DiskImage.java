@@ -168,7 +168,8 @@ public final class DiskImage implements Changes.Target {
         for (HistoryEdit edit : changes.historyEdits()) {
             switch (edit) {
                 case HistoryEdit.Append(long offset, ByteBuffer bytes) -> history.put(offset, bytes);
-                case HistoryEdit.Trim(long offset) -> history.headMap(offset).clear();
+                case HistoryEdit.Delete(long start, long end) ->
+                    history.subMap(start, end).clear();
             }
         }
         doubtfulTail = false;

@@ -54,6 +54,10 @@ public final class Block {
         return length;
     }
 
+    long end() {
+        return offset + length;
+    }
+
     public long minTime() {
         return minTime;
     }

@@ -3,6 +3,7 @@ package dev.meander.server.range.history;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.Protos;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The records of all of a server's replicas, in the order in which it applied or copied them. The checkpoint that holds an entry
- * holds its records too, so a restart neither loses nor repeats one. The last few blocks stay in memory.
+ * holds its records too, so a restart neither loses nor repeats one. The last few blocks stay in memory. Blocks are deleted in the order of their times, not of the file, where copies come after newer records.
  *
  * <p>For the loop, but for {@link #append}, which the threads that apply entries call while the loop waits for them.
  */
@@ -51,14 +54,16 @@ public final class HistoryLog implements RangeHistory.Log {
     private final int blockBytes;
     private final Coverage coverage;
 
-    /** Oldest first. Only the last takes records, and only it may be empty. */
-    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+    /** In the order of the file. Only the last takes records, and only it may be empty. */
+    private final NavigableSet<Block> blocks = new TreeSet<>(Comparator.comparingLong(block -> block.serial));
 
     private final ArrayDeque<Block> cached = new ArrayDeque<>();
     /** Blocks age by a clock that runs only while the server does, so that no jump of any other deletes them early. */
     private final long offsetMillis;
 
     private long openedMillis;
+    private long bytes;
+    private long cachedBytes;
 
     /** No block that is only on the disk has a later record. */
     private long evictedTime;
@@ -77,12 +82,12 @@ public final class HistoryLog implements RangeHistory.Log {
         saved.entrySet().stream()
                 .filter(record -> record.getKey() >= MAX_BLOCKS)
                 .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
-                .sorted(Comparator.comparingLong(block -> block.serial))
                 .forEach(blocks::add);
         offsetMillis = (blocks.isEmpty() ? 0 : blocks.getLast().savedMillis)
                 - services.loop().nanos() / 1_000_000;
         evictedTime = blocks.stream().mapToLong(Block::maxTime).max().orElse(0);
-        openBlock();
+        bytes = blocks.stream().mapToLong(Block::length).sum();
+        openBlock(blocks.isEmpty() ? coverage.savedOffset : end());
     }
 
     /** Whether the manifest's record of this id is the history's. */
@@ -92,11 +97,12 @@ public final class HistoryLog implements RangeHistory.Log {
 
     @Override
     public synchronized void append(HistoryRecord record) {
-        int length = blocks.getLast().length();
-        if (length > 0 && length + record.length() > blockBytes) {
-            openBlock();
+        if (isTooFullFor(record)) {
+            openBlock(end());
         }
         blocks.getLast().add(record, blockBytes);
+        bytes += record.length();
+        cachedBytes += record.length();
         if (onAppend != null) {
             services.loop().execute(onAppend);
             onAppend = null;
@@ -113,7 +119,7 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     public long bytes() {
-        return end() - blocks.getFirst().offset;
+        return bytes;
     }
 
     public HistoryUse use(int waitingFeeds) {
@@ -123,7 +129,7 @@ public final class HistoryLog implements RangeHistory.Log {
 
     /** The offset of the next record. */
     public long end() {
-        return blocks.getLast().offset + blocks.getLast().length();
+        return blocks.getLast().end();
     }
 
     /** The blocks with records after this time, by their earliest. A replica that lags appends old times. */
@@ -153,9 +159,9 @@ public final class HistoryLog implements RangeHistory.Log {
 
     /** Reads a block that has left memory. If it is not whole, the history up to its end is given up. */
     public void read(Block block, Consumer<byte[]> done, Runnable lost) {
-        disk.readHistory(block.offset, block.length(), bytes -> {
-            if (block.isIntact(bytes)) {
-                done.accept(bytes);
+        disk.readHistory(block.offset, block.length(), read -> {
+            if (block.isIntact(read)) {
+                done.accept(read);
                 return;
             }
             if (coverage.trim(block.maxTime())) {
@@ -192,20 +198,24 @@ public final class HistoryLog implements RangeHistory.Log {
 
     /** Whether far more is in memory than should be. */
     public boolean awaitsCheckpoint() {
-        return end() - cached.getFirst().offset > 4L * CACHED_BLOCKS * blockBytes;
+        return cachedBytes > 4L * CACHED_BLOCKS * blockBytes;
     }
 
     /**
      * Takes all the records of these keys between two times, of which it has none. They get blocks of their own, since one
-     * with old and new times would be read for every time between.
+     * with old and new times would be read for every time between. Each has its own segment, so that its space is freed when it goes.
      */
     public void copied(List<HistoryRecord> records, SpanSet keys, long after, long through, Changes changes) {
         if (!records.isEmpty()) {
-            if (blocks.getLast().length() > 0) {
-                openBlock();
+            openSegment();
+            for (HistoryRecord record :
+                    records.stream().sorted(HistoryRecord.ORDER).toList()) {
+                if (isTooFullFor(record)) {
+                    openSegment();
+                }
+                append(record);
             }
-            records.stream().sorted(HistoryRecord.ORDER).forEach(this::append);
-            openBlock();
+            openSegment();
         }
         keys.spans().forEach(span -> coverage.add(span, after, through));
         save(changes);
@@ -214,9 +224,9 @@ public final class HistoryLog implements RangeHistory.Log {
 
     @Override
     public void save(Changes changes) {
-        if (blocks.size() > MAX_BLOCKS) {
-            while (blocks.size() > MAX_BLOCKS) {
-                deleteOldest(changes);
+        if (lacksIds()) {
+            while (lacksIds()) {
+                delete(blocks.getFirst(), changes);
             }
             saveCoverage(changes);
         }
@@ -233,26 +243,36 @@ public final class HistoryLog implements RangeHistory.Log {
         if (blocks.getLast().length() == 0) {
             openedMillis = now;
         } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION) {
-            openBlock();
+            openBlock(end());
         }
-        while (end() - cached.getFirst().offset > (long) CACHED_BLOCKS * blockBytes
+        while (cachedBytes > (long) CACHED_BLOCKS * blockBytes
                 && cached.size() > 1
                 && cached.getFirst().isSaved()
                 && cached.getFirst().savedIn <= durableNumber) {
             evictedTime = Math.max(evictedTime, cached.getFirst().maxTime());
+            cachedBytes -= cached.getFirst().length();
             cached.remove().evict();
         }
-        long first = blocks.getFirst().offset;
+        int before = blocks.size();
         long room = disk.hasRoom() || disk.awaitsRoom()
                 ? maxBytes
                 : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
-        while (blocks.size() > 1
-                && blocks.getFirst().isSaved()
-                && (bytes() > room || now - blocks.getFirst().savedMillis > retentionMillis)) {
-            deleteOldest(changes);
+        while (isClosed(blocks.getFirst()) && now - blocks.getFirst().savedMillis > retentionMillis) {
+            coverage.outdate(blocks.getFirst().maxTime());
+            delete(blocks.getFirst(), changes);
+        }
+        while (bytes > room || blocks.size() < before) {
+            Block oldest = blocks.stream()
+                    .filter(this::isClosed)
+                    .min(Comparator.comparingLong(Block::maxTime))
+                    .orElse(null);
+            if (oldest == null || (bytes <= room && oldest.maxTime() > coverage.trimmed())) {
+                break;
+            }
+            delete(oldest, changes);
         }
         boolean aged = coverage.age(now, retentionMillis);
-        if (aged || blocks.getFirst().offset > first) {
+        if (aged || blocks.size() < before) {
             saveCoverage(changes);
         }
     }
@@ -261,27 +281,52 @@ public final class HistoryLog implements RangeHistory.Log {
         return offsetMillis + services.loop().nanos() / 1_000_000;
     }
 
-    private void deleteOldest(Changes changes) {
-        Block oldest = blocks.remove();
-        cached.remove(oldest);
-        var _ = coverage.trim(oldest.maxTime());
-        if (millis() - oldest.savedMillis > retentionMillis) {
-            coverage.outdate(oldest.maxTime());
-        } else {
-            services.counters().count(Counters.Event.HISTORY_BLOCKS_DELETED_EARLY);
-        }
-        changes.deleteRecord(recordOf(oldest));
+    private boolean isTooFullFor(HistoryRecord record) {
+        int length = blocks.getLast().length();
+        return length > 0 && length + record.length() > blockBytes;
     }
 
-    private void openBlock() {
-        Block last = blocks.peekLast();
-        blocks.add(last == null ? new Block(0, coverage.savedOffset) : new Block(last.serial + 1, end()));
+    private boolean isClosed(Block block) {
+        return block.isSaved() && !block.equals(blocks.getLast());
+    }
+
+    private boolean lacksIds() {
+        return blocks.getLast().serial - blocks.getFirst().serial >= MAX_BLOCKS;
+    }
+
+    /** Not the last. */
+    private void delete(Block block, Changes changes) {
+        blocks.remove(block);
+        bytes -= block.length();
+        cachedBytes -= cached.remove(block) ? block.length() : 0;
+        if (coverage.trim(block.maxTime()) && !coverage.isOutdated(block.maxTime() - 1)) {
+            services.counters().count(Counters.Event.HISTORY_BLOCKS_DELETED_EARLY);
+        }
+        changes.deleteRecord(recordOf(block));
+        Block before = blocks.lower(block);
+        changes.editHistory(new HistoryEdit.Delete(
+                before == null ? 0 : before.end(), Objects.requireNonNull(blocks.higher(block)).offset));
+    }
+
+    private void openSegment() {
+        // 0.5.0 would count the skipped offsets against its cap.
+        int unit = services.version().current() < Protocol.SINCE_0_6 ? 1 : HistoryEdit.SEGMENT_BYTES;
+        openBlock(Math.ceilDiv(end(), unit) * unit);
+    }
+
+    /** In the place of the last, if that is empty. */
+    private void openBlock(long offset) {
+        long serial = blocks.isEmpty() ? 0 : blocks.getLast().serial + 1;
+        if (!blocks.isEmpty() && blocks.getLast().length() == 0) {
+            serial = blocks.removeLast().serial;
+            cached.removeLast();
+        }
+        blocks.add(new Block(serial, offset));
         cached.add(blocks.getLast());
         openedMillis = millis();
     }
 
     private void saveCoverage(Changes changes) {
-        changes.editHistory(new HistoryEdit.Trim(blocks.getFirst().offset));
         changes.putRecord(
                 COVERAGE_RECORD,
                 coverage.save().setOffset(blocks.getFirst().offset).build().toByteArray());
