@@ -65,11 +65,10 @@ class WatchesOverHttpTest {
     }
 
     @Test
-    void aQuietWatchGivesItsCursorInAnEventWithData() {
+    void aQuietWatchGivesAnEventSourceItsCursorWithData() {
         try (Events events = new Events(http, "POST", "/v1/watch?layer=quiet", SQUARE, "")) {
             assertThat(events.next()).isEqualTo("ready {}");
-            assertThat(events.lines.next() + events.lines.next() + events.lines.next())
-                    .matches("event: cursordata: \\{}id: \\S+");
+            assertThat(events.lines.next() + events.lines.next()).matches("data: \\{}id: \\S+");
         }
     }
 
@@ -195,7 +194,7 @@ class WatchesOverHttpTest {
         Events(Http http, String method, String path, String content, String lastId) {
             HttpRequest request = HttpRequest.newBuilder(URI.create(http.base() + path))
                     .method(method, HttpRequest.BodyPublishers.ofString(content.replace('\'', '"')))
-                    .headers("Last-Event-ID", lastId, "Accept-Encoding", "gzip")
+                    .headers("Last-Event-ID", lastId, "Accept", "text/event-stream", "Accept-Encoding", "gzip")
                     .build();
             HttpResponse<Stream<String>> response = http.client()
                     .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
@@ -213,12 +212,13 @@ class WatchesOverHttpTest {
         /** Its name and data, with single quotes. A minute of only cursors is a failure. */
         String next() {
             for (int quiet = 0; quiet < 12; quiet++) {
-                String event = lines.next() + lines.next();
+                String first = lines.next();
+                String event = first.equals("data: {}") ? "" : first + lines.next();
                 String last = lines.next();
                 assertThat(last).startsWith("id: ");
                 assertThat(lines.next()).isEmpty();
                 id = last.substring("id: ".length());
-                if (!event.startsWith("event: cursor")) {
+                if (!event.isEmpty()) {
                     return event.replaceFirst("event: (\\w+)data:", "$1").replace('"', '\'');
                 }
             }

@@ -82,8 +82,11 @@ final class EventStream {
             text.add("\nid: ").add(event.cursor()).add("\n\n");
         }
         if (page.events().isEmpty()) {
-            // Some clients would discard an id without data.
-            text.add("event: cursor\ndata: {}\nid: ").add(page.cursor()).add("\n\n");
+            // Some implementations of EventSource would discard an id without data.
+            boolean mayBeEventSource = exchange.headers().get("accept", "").contains("text/event-stream");
+            text.add(mayBeEventSource ? "data: {}\nid: " : "id: ")
+                    .add(page.cursor())
+                    .add("\n\n");
         }
         exchange.requireRoom(text.size());
         exchange.stream(TYPE, text.take(exchange.connection.channel.alloc()), false);

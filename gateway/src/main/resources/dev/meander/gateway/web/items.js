@@ -123,7 +123,7 @@ async function* eventsOf(response) {
       rest = blocks.pop();
       for (const block of blocks) {
         const [, event, data] = /(?:^|\n)event: (\w+)\ndata: ([^\n]*)/.exec(block) ?? [];
-        if (event) yield {event, item: JSON.parse(data)};
+        yield {event, item: JSON.parse(data ?? '{}')};
       }
     }
   } finally {
