@@ -11,6 +11,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Pages;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Wire;
@@ -33,11 +34,14 @@ import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -511,6 +515,39 @@ class BarrierScenarioTest {
                 lastFailures.add(thrown);
             }
         });
+    }
+
+    /** Copies of one instant serve without a recovery. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void anExportThatSpansARestoreFails(int secondsApart) {
+        arrange();
+        long id = script.begin(LONG_ENOUGH);
+        for (Machine machine : stage.cluster.machines) {
+            stage.world.runFor(secondsApart * SECONDS);
+            snapshot(List.of(machine));
+        }
+        script.end(id);
+        moveAll();
+        SimClient reader = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(10)));
+        lose(Message::hasScan);
+        Pages<List<Item>> export = reader.client.export(List.of());
+        CompletableFuture<Optional<List<Item>>> first = export.next();
+        stage.world.runFor(SECONDS);
+        reader.loop.pause();
+        restore();
+        carefulOperator().recover();
+        reader.loop.resume();
+
+        assertThatThrownBy(() -> {
+                    for (var page = first; ; page = export.next()) {
+                        stage.cluster.await("a page", 60, page::isDone);
+                        if (page.join().isEmpty()) {
+                            return;
+                        }
+                    }
+                })
+                .hasMessageContaining("restored during the export");
     }
 
     private void start(Stage formed) {

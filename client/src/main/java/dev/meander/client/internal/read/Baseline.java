@@ -5,9 +5,11 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,7 +34,7 @@ final class Baseline {
     /** The homes that had a wanted item. */
     private final SpanSet holding;
 
-    private record Home(long settled, LongSupplier time) {}
+    private record Home(long settled, LongSupplier time, OptionalLong epoch) {}
 
     private Baseline(SortedMap<Key, Home> settled, long items, long wanted, SpanSet holding) {
         this.holding = holding;
@@ -64,7 +66,14 @@ final class Baseline {
                         scope,
                         question,
                         (start, reply) -> {
-                            settled.put(start, new Home(reply.getSettled(), ExportTime.of(scope, reply)));
+                            settled.put(
+                                    start,
+                                    new Home(
+                                            reply.getSettled(),
+                                            ExportTime.of(scope, reply),
+                                            reply.hasEpoch()
+                                                    ? OptionalLong.of(reply.getEpoch())
+                                                    : OptionalLong.empty()));
                             items[0] += reply.getItems();
                         },
                         () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1], holding)))
@@ -93,6 +102,13 @@ final class Baseline {
     /** Likewise its {@link ExportTime}. */
     long millisAt(Key homeKey) {
         return homeOf(homeKey).time.getAsLong();
+    }
+
+    /** Whether this key's home has been recovered or restored since, so that its items may have gone back to older versions and places. */
+    boolean isOutdatedBy(Key homeKey, LocateReply reply) {
+        Home then = homeOf(homeKey);
+        return reply.hasEpoch()
+                && (then.epoch.orElse(reply.getEpoch()) != reply.getEpoch() || reply.getHighest() < then.settled);
     }
 
     private Home homeOf(Key homeKey) {

@@ -77,8 +77,7 @@ public final class Export {
             long names = expected(baseline, homes);
             long most = isSieved() ? names : mostNames();
             if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
-                new HomeWalk(scope, baseline.wantedIn(homes), layers, key -> 0, this::isWanted, pages, this::finish)
-                        .start();
+                new HomeWalk(scope, baseline, homes, layers, key -> 0, this::isWanted, pages, this::finish).start();
             } else {
                 pass(baseline, 0, (int) LongMath.divide(names, most, RoundingMode.CEILING));
             }
@@ -118,7 +117,8 @@ public final class Export {
         try {
             new HomeWalk(
                             scope,
-                            baseline.wantedIn(given.load(part)),
+                            baseline,
+                            given.load(part),
                             layers,
                             baseline::versionAt,
                             name -> isWanted(name) && !given.contains(name),

@@ -1,7 +1,9 @@
 package dev.meander.client.internal.read;
 
 import com.google.protobuf.ByteString;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
+import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
@@ -41,6 +43,7 @@ final class HomeWalk {
     private record Moved(ItemName name, LongSupplier time) {}
 
     private final Scope scope;
+    private final Baseline baseline;
     private final ToLongFunction<Key> since;
     private final Predicate<ItemName> wanted;
     private final Runnable onEnd;
@@ -61,17 +64,19 @@ final class HomeWalk {
      */
     HomeWalk(
             Scope scope,
-            List<Span> homes,
+            Baseline baseline,
+            Span homes,
             Set<String> layers,
             ToLongFunction<Key> since,
             Predicate<ItemName> wanted,
             PageQueue<List<Item>> pages,
             Runnable onEnd) {
         this.scope = scope;
+        this.baseline = baseline;
         this.layers = toName(scope, layers);
         this.since = since;
         this.wanted = wanted;
-        homes.stream()
+        baseline.wantedIn(homes).stream()
                 .flatMap(span -> HomeTour.cut(span, scope.cluster.map).stream())
                 .forEach(span -> unlisted.add(new Rest(span, ByteString.EMPTY)));
         this.pages = pages;
@@ -124,6 +129,11 @@ final class HomeWalk {
 
     private void located(Rest rest, LocateReply reply) {
         if (!Locate.leadsOn(scope, rest.span.start(), rest.after, reply)) {
+            return;
+        }
+        if (baseline.isOutdatedBy(rest.span.start(), reply)) {
+            scope.fail(Errors.onLoop(
+                    ErrorCode.UNAVAILABLE, "the cluster was recovered or restored during the export; start it again"));
             return;
         }
         Span left = new Span(Wire.key(reply.getNext()), rest.span.end());

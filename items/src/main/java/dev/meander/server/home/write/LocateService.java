@@ -4,10 +4,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerCursor;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterTime;
@@ -183,9 +183,9 @@ public final class LocateService {
                         Failure.Code.UNAVAILABLE, "the home has items that expire, and has yet to learn its time");
             }
             Key end = home.span().end();
-            LocateReply.Builder found = LocateReply.newBuilder();
-            if (reply.version() >= Protocol.SINCE_0_5) {
-                found.setTimeMs(time.orElse(0));
+            LocateReply.Builder found = LocateReply.newBuilder().setTimeMs(time.orElse(0));
+            if (name == null) {
+                found.setEpoch(Ids.epochOf(home.descriptor().getGeneration())).setHighest(state.highestVersion());
             }
             if (name != null) {
                 HomeRow row = state.table().get(name);
