@@ -79,7 +79,6 @@ This follows from the count in one simulated home, and was not run at that size.
 
 ## Left
 
-- Clocks that all gain more than 2 s over an item's life make it early. No machine can see that.
+- Uptimes and wall clocks that all gain alike make an item early. No machine can see that. Two fast clocks [did so too](bugs/two-fast-clocks-expired-items-early.md), while the median gave the rate.
 - Deadlines that 0.3.0 stored have only wall clocks to go by, once, at the first start.
-- Until `meander upgrade`, deadlines are counted in the shared time, so a pause of all servers in reach can still make one early.
 - A deadline that was written to the ground by a stale shared time, and whose home is then lost with every copy that knew of the leap, is taken as it stands. `HomeTimeScenarioTest` shows that.

@@ -100,4 +100,4 @@ Test: `ExpiryScenarioTest.clocksThatLeapWhileAllMachinesAreOffDeleteNothingEarly
 ## Two that came with the fixes
 
 - **A request that the network holds.** The gateway gets the same bytes at the same moment as from a caller that has just sent them. A deadline in the request would tell, but Redis has no place for one, and in HTTP it would trust the caller's wall clock.
-- **Two fast monotonic clocks.** They outvote the third, exactly as two right clocks outvote a slow one. A margin in proportion to the time to live would cover a given rate, and make every long-lived item late by it.
+- **Two fast monotonic clocks.** They outvote the third, exactly as two right clocks outvote a slow one. A margin in proportion to the time to live would cover a given rate, and make every long-lived item late by it. Homes [now follow the slowest clock](bugs/two-fast-clocks-expired-items-early.md), which leaves only clocks that all gain alike.

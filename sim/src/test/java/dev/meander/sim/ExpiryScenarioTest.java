@@ -5,10 +5,9 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.client.ErrorCode;
+import com.google.common.base.Splitter;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
-import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.check.Change.Condition;
@@ -22,6 +21,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.wire.Message;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -38,6 +38,7 @@ class ExpiryScenarioTest {
     /** The most that a home's time may be ahead of its log, and so what a reboot of most voters loses beside the outage. */
     private static final long UNLOGGED = 10 * SECONDS;
 
+    private static final Key HOME = bike(0).stored().homeKey();
     private static final Question EXPORT = Question.export(List.of());
 
     /** The wrong clocks are those of the item's home's leader, of the control range's leader, and of the client. */
@@ -65,6 +66,103 @@ class ExpiryScenarioTest {
         stage.world.runFor(5 * SECONDS);
         assertThat(items(stage)).isEmpty();
         stage.finish();
+    }
+
+    /** Each machine has the rate of its monotonic clock, and then that of its wall clock. The first leads, or they take turns. */
+    @ParameterizedTest
+    @CsvSource({
+        "1.045 1 1.045 1 1 1, false",
+        "1.05 1 1.05 1 1.05 1, true",
+        "1.05 1.05 1.05 1.05 1 1, false",
+        "1.01 1.01 1.01 1.01 1 1.01, true",
+        "1.02 1.02 1.04 1.04 1.03 1, true"
+    })
+    void oneClockThatIsNotFastKeepsItFromGoingEarly(String rates, boolean restarts) {
+        Stage stage = withRates(rates);
+        long due = stage.world.now() + 600 * SECONDS;
+        write(stage, 0, null, 600);
+        for (int turn = 0; restarts && stage.world.now() < due - 200 * SECONDS; turn++) {
+            stage.cluster.machines.forEach(machine -> machine.stop(false));
+            stage.world.runFor((turn % 2 == 0 ? 90 : 3) * SECONDS);
+            stage.cluster.machines.forEach(Machine::start);
+            stage.rest();
+            stage.lead(HOME, stage.cluster.machines.get(turn % 3));
+        }
+        stage.world.runFor(due - 20 * SECONDS - stage.world.now());
+        assertThat(stage.client.readNow(EXPORT).hits().getFirst().item().timeLeft())
+                .isBetween(Duration.ofSeconds(19), Duration.ofSeconds(22));
+        assertGoes(stage, 0, due);
+    }
+
+    /** To the servers, the first of these is two fast machines beside a right one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.955 0.955 1 1 1 1", "1 0 1 1 1 1"})
+    void aSlowClockMakesItLateByNoMoreThanRatesMayDiffer(String rates) {
+        Stage stage = withRates(rates);
+        long due = stage.world.now() + 200 * SECONDS;
+        write(stage, 0, null, 200);
+        while (stage.world.now() < due - SECONDS) {
+            write(stage, 1, null, 200);
+            stage.world.runFor(300 * MILLIS);
+        }
+        assertGoes(stage, 0, due, 10 * SECONDS);
+    }
+
+    /** The second machine runs throughout. Where its clocks gain, the first's wall clock shows that, unless it has leapt. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 0, 0", "1, 0, 0, 0", "1.045, 3, 0, 0", "1.045, 3, 1, 3", "1, 3, 1, 11"})
+    void aRebootBesideAStoppedServerLosesNoTime(String rate, long apart, long leapDays, long lost) {
+        Stage stage = withRates("1 1 " + rate + " " + rate + " 1 1");
+        Machine rebooted = stage.cluster.machines.getFirst();
+        Machine stopped = stage.cluster.machines.getLast();
+        long due = stage.world.now() + 260 * SECONDS;
+        write(stage, 0, null, 260);
+        stopped.stop(false);
+        stage.world.runFor(apart * SECONDS);
+        rebooted.stop(true);
+        rebooted.computer.jumpWallClock(leapDays * DAY);
+        stage.world.runFor(200 * SECONDS);
+        rebooted.start();
+        Vouches.giveIfAsked(stage.cluster, rebooted);
+        stage.world.runFor(8 * SECONDS);
+        long dueOfNew = stage.world.now() + 20 * SECONDS;
+        write(stage, 1, null, 20);
+        stopped.start();
+
+        assertGoes(stage, 1, dueOfNew);
+        assertGoes(stage, 0, due, lost * SECONDS);
+    }
+
+    /** The other two had stood still, and took the write without it. */
+    @Test
+    void aClockThatMissedAWriteDoesNotTellTheTimeAlone() {
+        Stage stage = withRates("1 1 1 1 1 1");
+        List<Machine> sleepers = stage.cluster.machines.subList(0, 2);
+        Machine awake = stage.cluster.machines.getLast();
+        write(stage, 0, null, 600);
+        Runnable heal = stage.cluster.network.separate(List.of(awake.computer), stage.cluster.computers());
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(50 * SECONDS);
+        wakes.forEach(Runnable::run);
+        stage.world.runFor(3 * SECONDS);
+        long due = stage.world.now() + 80 * SECONDS;
+        write(stage, 0, null, 80);
+        sleepers.forEach(machine -> machine.stop(true));
+        heal.run();
+        sleepers.getFirst().start();
+        Vouches.giveIfAsked(stage.cluster, sleepers.getFirst());
+
+        assertGoes(stage, 0, due, UNLOGGED);
+    }
+
+    private static Stage withRates(String rates) {
+        Stage stage = new Stage(1, 3, Map.of());
+        Iterator<Double> each =
+                Splitter.on(' ').splitToStream(rates).map(Double::valueOf).iterator();
+        stage.cluster.machines.forEach(machine -> machine.computer.setClockRates(each.next(), each.next()));
+        stage.lead(HOME, stage.cluster.machines.getFirst());
+        return stage;
     }
 
     /** As under one bad time server. Later the cluster restarts, and then the clocks are set right. */
@@ -292,19 +390,6 @@ class ExpiryScenarioTest {
         assertGoes(stage, 0, began + 20 * SECONDS);
     }
 
-    @Test
-    void beforeTheUpgradeItIsRefusedUntilTheControlRangeHasToldTheTime() {
-        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
-        write(stage, 0, null, 600);
-        restartWithoutTheTime(stage);
-        stage.client.onFailure(_ -> {});
-
-        assertThat(stage.client.writeNow(edit(stage, 0, null, 600)).error())
-                .extracting(MeanderException::code)
-                .isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(stage.client.readNow(EXPORT).error()).hasMessageContaining("has yet to learn its time");
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void oneClockThatIsAheadTakesNoTimeFromExportedItems(long seed) {
@@ -440,16 +525,16 @@ class ExpiryScenarioTest {
         stage.rest();
     }
 
-    /** The simulated clocks' rates are off by up to 2.5%. */
+    /** The simulated clocks may be slow by up to 2.5%. */
     private static void assertGoes(Stage stage, int number, long due) {
         assertGoes(stage, number, due, 0);
     }
 
     private static void assertGoes(Stage stage, int number, long due, long lostNanos) {
         long drift = (due - stage.world.now()) / 40;
-        stage.world.runFor(due - drift - stage.world.now());
+        stage.world.runFor(due - 10 * MILLIS - stage.world.now());
         assertThat(items(stage)).extracting(Item::id).contains(bike(number).id());
-        stage.world.runFor(5 * SECONDS + 2 * drift + lostNanos);
+        stage.world.runFor(5 * SECONDS + drift + lostNanos);
         assertThat(items(stage))
                 .extracting(Item::id)
                 .doesNotContain(bike(number).id());

@@ -87,6 +87,7 @@ public final class ClusterTime {
                 .setBoot(up.boot())
                 .setUptimeMs(up.millis())
                 .setClusterMs(millis())
+                .setWallMs(loop.wallMicros() / 1000)
                 .build();
     }
 

@@ -24,9 +24,9 @@ public record Details(@Nullable Patch patch, Map<String, Optional<Object>> field
         return ttlMillis > 0 && ttlMillis < LASTING_MILLIS / 2;
     }
 
-    /** From the start of the call. The simulated clocks run fast by under 2.5%, and an item is allowed no more. */
+    /** From the start of the call. */
     long leastLifeNanos() {
-        return (long) (ttlMillis * 1e6 / 1.025);
+        return Duration.ofMillis(ttlMillis).toNanos();
     }
 
     /** A patch without a place keeps that too. */

@@ -33,6 +33,9 @@ public final class Computer {
     /** What its clocks read, less what the present rate accounts for. */
     private long carriedNanos;
 
+    /** The rate of its wall clock, as a share of the others'. */
+    private double wallShare = 1;
+
     /** The computer whose clocks and pauses it shares; itself, unless it stands for another process there. */
     private Computer host = this;
 
@@ -53,7 +56,7 @@ public final class Computer {
     long longestNanos;
     int openLinks;
 
-    /** Its clocks run fast or slow by up to {@code drift}, and in half of all computers by exactly that. */
+    /** Its clocks run fast or slow by up to {@code drift}, and in half of all computers by exactly that. Its wall clock is not fast, since clocks that all gain alike leave no trace of it. */
     public Computer(World world, String name, double drift) {
         this.world = world;
         this.name = name;
@@ -61,6 +64,7 @@ public final class Computer {
         this.tunnel = new Processor(world);
         this.queryProcessor = new Processor(world);
         this.clockRate = 1 + drift * Math.clamp(world.random().nextDouble(-2, 2), -1, 1);
+        this.wallShare = Math.min(1, 1 / clockRate);
     }
 
     public String name() {
@@ -77,9 +81,16 @@ public final class Computer {
 
     /** From now on its clocks advance so many seconds in a true one. */
     public void setClockRate(double rate) {
+        setClockRates(rate, rate);
+    }
+
+    public void setClockRates(double monotonic, double wall) {
         long before = elapsedNanos();
-        clockRate = rate;
+        long wallBefore = wallMicros();
+        clockRate = monotonic;
+        wallShare = wall / monotonic;
         carriedNanos += before - elapsedNanos();
+        wallOffsetMicros += wallBefore - wallMicros();
     }
 
     public long sentMessages() {
@@ -148,7 +159,7 @@ public final class Computer {
     }
 
     long wallMicros() {
-        return wallOffsetMicros + elapsedNanos() / MICROS;
+        return wallOffsetMicros + (long) (elapsedNanos() * wallShare) / MICROS;
     }
 
     /** The true time after which this computer's clock has advanced by at least so much. */

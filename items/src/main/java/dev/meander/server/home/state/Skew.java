@@ -40,6 +40,17 @@ public final class Skew {
         return (Math.abs(rise) > GRAIN_MILLIS ? next.setSkewMs(skew) : next).build();
     }
 
+    /** For clocks that are set back because they ran fast. The cluster time has gained as much. */
+    public static HomeTime afterSetBack(HomeTime time, long millis) {
+        return millis <= GRAIN_MILLIS || time.getReachedMs() >= time.getHorizonMs()
+                ? time
+                : time.toBuilder()
+                        .setSkewMs(time.getSkewMs() + millis)
+                        .setShortfallMs(time.getShortfallMs() + millis)
+                        .setShortfallUntilMs(time.getHorizonMs())
+                        .build();
+    }
+
     /** For a revived home that is about to take deadlines from the ground, which it converts by the {@link #least} skew. */
     static HomeTime beforeMend(HomeTime time, boolean hasDeadlines) {
         return hasDeadlines && time.getReachedMs() != 0

@@ -7,6 +7,7 @@ import dev.meander.server.home.state.Skew;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeTime;
+import dev.meander.wire.UptimeReply;
 import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -24,15 +25,18 @@ import org.jspecify.annotations.Nullable;
  *   <li>A deadline counts from the latest of a majority of the clocks, read after its write came.
  *   <li>An item goes once a majority of the clocks have passed its deadline.
  *   <li>When voters change, reboot or drift apart, a majority's clocks are set to a time that a majority had passed
- *       before they were read.
+ *       before they were read, and the slowest clock too. That may be a wall clock.
  * </ol>
  *
  * By rule 1, most clocks are no later than a write's starting time plus the true time since, for an uptime may stop but
  * never leaps. Rule 3 keeps that so. Rule 2 meets one of those clocks, so no item goes early, whatever has stood still or
  * rebooted and whatever wall clocks say. The clocks are in the log, so a new leader, a split or a restart loses no time.
+ *
+ * <p>Fast clocks cannot be told from right ones beside a slow one. So the time keeps pace with the slowest, and one clock that is
+ * not fast is enough.
  */
 final class ExpiryClock {
-    /** Items stay so much longer, which covers clocks that all run a little fast. */
+    /** Items stay so much longer, which covers what the clocks gain before they are set. */
     private static final long MARGIN_MILLIS = 2000;
 
     /** Between the rounds of an idle home, and between its entries. A reboot of most voters loses the time since the last. */
@@ -48,6 +52,9 @@ final class ExpiryClock {
     private static final long REPLY_MILLIS = 500;
 
     private record Waiter(long since, Runnable ready, Consumer<Failure> refused) {}
+
+    /** The time when the round began, and by how much most clocks had run ahead of it. */
+    private record Target(long millis, long gainedMillis) {}
 
     private final HomeLeader home;
     private final Uptimes uptimes;
@@ -65,8 +72,9 @@ final class ExpiryClock {
 
     private long endedAt = Long.MIN_VALUE / 2;
     private long allAskedAt = Long.MIN_VALUE / 2;
+    private long setAt = Long.MIN_VALUE / 2;
 
-    /** The voters that have answered the last round that waited for all. */
+    /** The voters that have answered the last round. If some has not, a round that waits for all comes sooner. */
     private Set<Long> lastHeard = Set.of();
 
     ExpiryClock(HomeLeader home, Uptimes uptimes, ClusterTime cluster) {
@@ -88,15 +96,6 @@ final class ExpiryClock {
 
     /** Runs one of the two, once a write that has just come can be given a deadline, or has waited too long for that. */
     void await(Runnable ready, Consumer<Failure> refused) {
-        if (isBeforeUpgrade()) {
-            // If this machine has just woken, nothing else may have told it so.
-            home.hearMajority(() -> enqueue(ready, refused));
-        } else {
-            enqueue(ready, refused);
-        }
-    }
-
-    private void enqueue(Runnable ready, Consumer<Failure> refused) {
         waiters.add(new Waiter(now(), ready, refused));
         proceed();
     }
@@ -108,8 +107,8 @@ final class ExpiryClock {
                     .refused
                     .accept(Wire.failure(
                             Failure.Code.UNAVAILABLE,
-                            "a time to live needs the clocks of most of its home's servers, and in a new or newly"
-                                    + " upgraded cluster the control range"));
+                            "a time to live needs the clocks of most of its home's servers, and in a new"
+                                    + " cluster the control range"));
         }
         if (round != null) {
             round.endIfEnough();
@@ -120,8 +119,7 @@ final class ExpiryClock {
 
     /** Deadlines up to this have passed. */
     long expiredMillis() {
-        long passed = !isBeforeUpgrade() ? time.getReachedMs() : cluster.isCurrent() ? cluster.millis() : 0;
-        return Math.max(0, passed - MARGIN_MILLIS);
+        return Math.max(0, time.getReachedMs() - MARGIN_MILLIS);
     }
 
     /** About what a round would now make of {@link #expiredMillis}, by this machine's clock alone. */
@@ -131,9 +129,6 @@ final class ExpiryClock {
 
     /** See {@code LocateReply.time_ms}. Empty until a round has ended. */
     OptionalLong exportMillis() {
-        if (isBeforeUpgrade()) {
-            return cluster.isCurrent() ? OptionalLong.of(cluster.millis()) : OptionalLong.empty();
-        }
         return latest == 0 ? OptionalLong.empty() : OptionalLong.of(latestMillis() + Skew.least(time));
     }
 
@@ -171,17 +166,8 @@ final class ExpiryClock {
         }
     }
 
-    /** Under cluster version 2, deadlines are counted in the cluster time, as 0.4.0 does. */
-    private boolean isBeforeUpgrade() {
-        return home.services.version().current() < Protocol.SINCE_0_5;
-    }
-
     private void proceed() {
         if (round != null || !home.isCurrent()) {
-            return;
-        }
-        if (isBeforeUpgrade()) {
-            release(cluster.isCurrent() ? waiters.size() : 0);
             return;
         }
         boolean expiring = home.state().hasExpiring();
@@ -192,8 +178,15 @@ final class ExpiryClock {
         if (all
                 || !waiters.isEmpty()
                 || (now() - endedAt >= DUE_MILLIS && home.state().mayBeDue(expectedMillis()))) {
-            new Round(all, OptionalLong.empty(), now()).begin();
+            new Round(all, null, now()).begin();
         }
+    }
+
+    /** Without wall clocks nothing is logged that 0.5.0 lacks. */
+    private UptimeReply forThisVersion(UptimeReply reply) {
+        return home.services.version().current() >= Protocol.SINCE_0_6
+                ? reply
+                : reply.toBuilder().clearWallMs().build();
     }
 
     private void release(int count) {
@@ -214,13 +207,13 @@ final class ExpiryClock {
         /** How many writes had come when it began. */
         final int served = waiters.size();
 
-        /** Whether it waits for every clock, even once a majority agree. */
+        /** Whether it waits even for slow servers, once a majority of the clocks agree. */
         final boolean all;
 
-        /** In a round that sets the clocks, the time when it began. */
-        final OptionalLong target;
+        /** Null unless the round sets the clocks. */
+        final @Nullable Target target;
 
-        Round(boolean all, OptionalLong target, long began) {
+        Round(boolean all, @Nullable Target target, long began) {
             this.all = all;
             this.target = target;
             this.readings = new UptimeReadings(voters, began);
@@ -234,7 +227,7 @@ final class ExpiryClock {
                 uptimes.read(node, reply -> {
                     awaited.remove(node);
                     if (reply != null) {
-                        readings.add(node, reply, now());
+                        readings.add(node, forThisVersion(reply), now());
                     }
                     endIfEnough();
                 });
@@ -246,14 +239,14 @@ final class ExpiryClock {
                 return;
             }
             long now = now();
-            if (!all && readings.agree(time, now)) {
+            if (!all && awaited.stream().noneMatch(uptimes::isQuick) && readings.agree(time, now)) {
                 end(now);
             } else if (readings.heardVoters().size() <= voters.size() / 2) {
                 round = awaited.isEmpty() ? null : this;
             } else if (awaited.stream().anyMatch(uptimes::isPrompt)) {
                 return;
-            } else if (target.isPresent()) {
-                time = readings.set(time, target.getAsLong());
+            } else if (target != null) {
+                time = Skew.afterSetBack(readings.set(time, target.millis), target.gainedMillis);
                 end(now);
             } else if (readings.agree(time, now) && readings.fit(time)) {
                 end(now);
@@ -262,13 +255,13 @@ final class ExpiryClock {
             }
         }
 
-        /** The time to set the clocks to, or 0 if it cannot be told yet. */
+        /** The time to go on from, or 0 if it cannot be told yet. */
         long restartMillis(long now) {
             if (time.getReachedMs() == 0 && !home.state().hasExpiring()) {
                 return readings.clusterMillis(now);
             }
             if (time.getReachedMs() != 0 && !time.getMended()) {
-                return readings.passed(time, now);
+                return readings.proven(time, now);
             }
             // It has deadlines that were counted in the cluster time: by 0.4.0, or before a recovery.
             if (!cluster.isCurrent()) {
@@ -283,19 +276,25 @@ final class ExpiryClock {
             long passed = restartMillis(now);
             round = null;
             if (passed != 0) {
-                new Round(true, OptionalLong.of(passed), now).begin();
+                // Or a wall clock that stands still would stop the time, in steps that each look like drift.
+                long gained =
+                        Math.min(passed - readings.slowest(time, passed, now), UptimeReadings.mostGain(now - setAt));
+                new Round(true, new Target(passed - gained, gained), now).begin();
             }
         }
 
         void end(long now) {
             round = null;
             endedAt = now;
-            lastHeard = all ? readings.heardVoters() : lastHeard;
+            lastHeard = readings.heardVoters();
             latest = readings.latest(time, now);
-            time = time.toBuilder().setReachedMs(readings.passed(time, now)).build();
+            time = readings.withUnbroken(time, now).toBuilder()
+                    .setReachedMs(readings.passed(time, now))
+                    .build();
             long clusterMillis = readings.clusterMillis(now);
             time = clusterMillis == 0 ? time : Skew.measured(time, clusterMillis - latest);
-            if (target.isPresent()) {
+            if (target != null) {
+                setAt = allAskedAt;
                 home.log.flushSoon();
             }
             release(served);

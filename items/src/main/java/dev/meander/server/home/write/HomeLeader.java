@@ -233,19 +233,6 @@ final class HomeLeader {
         itemWrites.remove(itemWrite.name);
     }
 
-    /** Runs the action once a majority has answered since this call, unless this leader ends first. */
-    void hearMajority(Runnable action) {
-        leadership.confirm(
-                () -> {
-                    if (isCurrent()) {
-                        action.run();
-                    } else {
-                        end();
-                    }
-                },
-                this::end);
-    }
-
     void fetch(ItemName name, HomeReads.Waiter waiter) {
         reads.fetch(replica, name, waiter);
     }

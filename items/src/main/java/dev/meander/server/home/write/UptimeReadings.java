@@ -3,6 +3,7 @@ package dev.meander.server.home.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.meander.protocol.Clocks;
 import dev.meander.wire.HomeTime;
 import dev.meander.wire.UptimeReply;
 import java.util.Comparator;
@@ -21,6 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class UptimeReadings {
     /** Clocks that are farther apart are set anew. A deadline is late by up to this. */
     private static final long SPREAD_MILLIS = 500;
+
+    /** A clock becomes unbroken only in a round that is no longer. */
+    private static final long SHORT_ROUND_MILLIS = 250;
+
+    /** By how much it may then be ahead of the others. */
+    private static final long AHEAD_MILLIS = SPREAD_MILLIS + 2 * SHORT_ROUND_MILLIS;
+
+    /** What an uptime or a wall clock makes of the home's time at one instant. */
+    private record Bounds(long least, long most) {}
 
     private record Reading(UptimeReply reply, long received) {}
 
@@ -64,13 +74,69 @@ final class UptimeReadings {
         return read(time).stream().mapToLong(clock -> least(clock, now)).reduce(time.getReachedMs(), Math::max);
     }
 
-    /** Whether the clocks can be gone by: most have been read, and none of those is surely far behind another. */
+    /** Whether the clocks can be gone by: most have been read, and none of those, nor their wall clocks, is surely far from the latest. */
     boolean agree(HomeTime time, long now) {
         List<HomeTime.Clock> read = read(time);
         long latest = latest(time, now);
         return !time.getMended()
                 && read.size() > time.getClocksCount() / 2
-                && read.stream().allMatch(clock -> shown(clock) + now - began >= latest - SPREAD_MILLIS);
+                && uptimesAndWallClocks(time, now).allMatch(clock -> isNear(clock, latest, SPREAD_MILLIS));
+    }
+
+    /**
+     * The time to go on from, before any allowance for rates. Where a silent voter leaves too few clocks, an unbroken one will
+     * do: no deadline has been counted from an earlier time than it showed.
+     */
+    long proven(HomeTime time, long now) {
+        long passed = passed(time, now);
+        if (time.getClocksList().stream().allMatch(clock -> byNode.containsKey(clock.getNode()))) {
+            return passed;
+        }
+        return read(time).stream()
+                .filter(HomeTime.Clock::getUnbroken)
+                .mapToLong(clock -> passedByOne(clock, time, now))
+                .reduce(passed, Math::max);
+    }
+
+    /** Unless another machine's wall clock bears it out, it is taken to have run as fast as is allowed. */
+    private long passedByOne(HomeTime.Clock clock, HomeTime time, long now) {
+        long shown = least(clock, now);
+        long gain = mostGain(shown - time.getReachedMs());
+        long checked = time.getClocksList().stream()
+                .filter(other -> other.getNode() != clock.getNode())
+                .flatMap(other -> wallClock(other, byNode.get(other.getNode()), now))
+                .filter(wall -> isNear(wall, shown, gain + SPREAD_MILLIS))
+                .mapToLong(Bounds::least)
+                .min()
+                .orElse(shown - gain);
+        return Math.min(shown, checked) - AHEAD_MILLIS;
+    }
+
+    /**
+     * The time by the slowest clock, if that is earlier than this one. A clock that lags by more than the rates allow has stood
+     * still or has been set, and says nothing.
+     */
+    long slowest(HomeTime time, long millis, long now) {
+        long earliest = millis - mostGain(millis - time.getReachedMs()) - 2 * SPREAD_MILLIS;
+        return uptimesAndWallClocks(time, now)
+                .filter(clock -> clock.most >= earliest)
+                .mapToLong(Bounds::least)
+                .reduce(millis, Math::min);
+    }
+
+    /** What one clock can gain on another in so long. */
+    static long mostGain(long millis) {
+        return (long) (Math.max(0, millis) * (Clocks.DRIFT - 1));
+    }
+
+    /** Notes which clocks are unbroken, after a round in which they have agreed or been set. */
+    HomeTime withUnbroken(HomeTime time, long now) {
+        HomeTime.Builder next = time.toBuilder();
+        for (HomeTime.Clock.Builder clock : next.getClocksBuilderList()) {
+            boolean begins = clock.hasWallOffsetMs() && now - began <= SHORT_ROUND_MILLIS;
+            clock.setUnbroken(isRead(clock.build()) && (clock.getUnbroken() || begins));
+        }
+        return next.build();
     }
 
     /** Whether the clocks are those of the voters, in the boots that have answered. */
@@ -78,20 +144,29 @@ final class UptimeReadings {
         return time.getClocksCount() == voters.size()
                 && time.getClocksList().stream()
                         .allMatch(clock -> voters.contains(clock.getNode())
-                                && (isRead(clock) || !byNode.containsKey(clock.getNode())));
+                                && (!byNode.containsKey(clock.getNode()) || isWhole(clock)));
+    }
+
+    private boolean isWhole(HomeTime.Clock clock) {
+        return isRead(clock)
+                && (clock.hasWallOffsetMs() || !reading(clock).reply.hasWallMs());
     }
 
     /**
      * Gives each voter a clock. Those that have been read show this time at their readings. The others keep
-     * theirs, if they had any.
+     * theirs, if they had any. What had been reached stays so.
      */
     HomeTime set(HomeTime old, long millis) {
         Map<Long, HomeTime.Clock> kept =
                 old.getClocksList().stream().collect(Collectors.toMap(HomeTime.Clock::getNode, clock -> clock));
-        HomeTime.Builder time = old.toBuilder().clearClocks().clearMended().setReachedMs(millis);
+        HomeTime.Builder time =
+                old.toBuilder().clearClocks().clearMended().setReachedMs(Math.max(millis, old.getReachedMs()));
         for (long node : voters) {
             Reading reading = byNode.get(node);
             HomeTime.Clock.Builder clock = HomeTime.Clock.newBuilder().setNode(node);
+            if (reading != null && reading.reply.hasWallMs()) {
+                clock.setWallOffsetMs(millis - reading.reply.getWallMs());
+            }
             time.addClocks(
                     reading == null
                             ? kept.getOrDefault(node, clock.build())
@@ -128,12 +203,32 @@ final class UptimeReadings {
                 .orElse(null);
     }
 
-    private long shown(HomeTime.Clock clock) {
-        return reading(clock).reply.getUptimeMs() + clock.getOffsetMs();
+    private Stream<Bounds> uptimesAndWallClocks(HomeTime time, long now) {
+        return read(time).stream()
+                .flatMap(clock -> Stream.concat(Stream.of(uptime(clock, now)), wallClock(clock, reading(clock), now)));
+    }
+
+    private Bounds uptime(HomeTime.Clock clock, long now) {
+        Reading reading = reading(clock);
+        return bounds(reading.reply.getUptimeMs() + clock.getOffsetMs(), reading, now);
+    }
+
+    private Stream<Bounds> wallClock(HomeTime.Clock clock, @Nullable Reading reading, long now) {
+        return reading != null && reading.reply.hasWallMs() && clock.hasWallOffsetMs()
+                ? Stream.of(bounds(reading.reply.getWallMs() + clock.getWallOffsetMs(), reading, now))
+                : Stream.empty();
+    }
+
+    private Bounds bounds(long shown, Reading reading, long now) {
+        return new Bounds(shown + now - reading.received, shown + now - began);
+    }
+
+    private static boolean isNear(Bounds clock, long millis, long slackMillis) {
+        return clock.most >= millis - slackMillis && clock.least <= millis + slackMillis;
     }
 
     private long least(HomeTime.Clock clock, long now) {
-        return shown(clock) + now - reading(clock).received;
+        return uptime(clock, now).least;
     }
 
     private Reading reading(HomeTime.Clock clock) {

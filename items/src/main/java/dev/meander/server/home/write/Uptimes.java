@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Uptimes {
     private static final long CALL_NANOS = 1_500_000_000;
     private static final long PROMPT_NANOS = 300_000_000;
+    private static final long QUICK_NANOS = 50_000_000;
 
     interface Listener {
         /** Null if the server has not answered. */
@@ -40,11 +41,18 @@ final class Uptimes {
         return line != null && !line.failed && services.loop().nanos() - line.busyNanos < PROMPT_NANOS;
     }
 
+    /** Whether it is even worth keeping a write waiting. */
+    boolean isQuick(long node) {
+        Line line = lines.get(node);
+        return line != null && line.tookNanos < QUICK_NANOS && isPrompt(node);
+    }
+
     private final class Line {
         final long node;
         List<Listener> next = new ArrayList<>();
         boolean busy;
         long busyNanos;
+        long tookNanos;
         boolean failed;
 
         Line(long node) {
@@ -79,6 +87,7 @@ final class Uptimes {
 
         void answered(List<Listener> listeners, @Nullable UptimeReply reading) {
             failed = reading == null;
+            tookNanos = services.loop().nanos() - busyNanos;
             busy = false;
             sendSoon();
             listeners.forEach(listener -> listener.read(reading));
