@@ -4,17 +4,23 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.meander.geo.Key;
+import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A zone is out, and its replicas are not replaced for half an hour. */
 class ZoneOutageScenarioTest {
@@ -112,6 +118,39 @@ class ZoneOutageScenarioTest {
         stage.populate(ITEMS);
         stage.cluster.machines.subList(0, 2).forEach(Machine::start);
         stage.finish();
+    }
+
+    /** Without the third zone, half of the holders would be dead. */
+    @ParameterizedTest
+    @ValueSource(strings = {"abcabab", "abcabcabc"})
+    void butNotSoFarThatTheRestAreNoQuorum(String zones) {
+        Iterator<String> zone = Splitter.fixedLength(1).split(zones).iterator();
+        Stage stage = new Stage(
+                1,
+                zones.length(),
+                new Settings(Map.of("range.max-items", "20")),
+                machine -> machine.setZone(zone.next()));
+        stage.populate(10 * ITEMS);
+        stage.rest();
+        ListMultimap<String, Machine> byZone = Multimaps.index(stage.cluster.machines, Machine::zone);
+        List<Machine> drained = byZone.get("c");
+        byZone.get("a").forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+
+        for (Machine machine : drained) {
+            var _ = stage.client.client.drain(machine.toString());
+        }
+        stage.world.runFor(60 * SECONDS);
+
+        assertThat(count(stage)).isEqualTo(10 * ITEMS);
+        stage.populate(ITEMS);
+        assertThat(drained).flatMap(Machine::ranges).hasSize(1);
+        assertThat(stage.problems()).anyMatch(problem -> problem.contains("no quorum"));
+        byZone.get("a").forEach(Machine::start);
+        stage.cluster.await(
+                "the drain",
+                60,
+                () -> drained.stream().allMatch(machine -> machine.ranges().isEmpty()));
     }
 
     private static int count(Stage stage) {

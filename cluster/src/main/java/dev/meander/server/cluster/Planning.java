@@ -117,7 +117,7 @@ final class Planning {
                 now - roster.changedNanos() > 2 * Timing.report(host.map()),
                 bulkImport == null ? null : bulkImport.forecast);
         Memory last = memory;
-        host.loop().compute(() -> Planner.plan(state, policy, last), this::finish);
+        host.loop().compute(() -> QuorumGuard.restrict(Planner.plan(state, policy, last), state), this::finish);
     }
 
     private void finish(Plan plan) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What is wrong with a cluster, worst first, and what to do about it. */
 final class Problems {
@@ -322,7 +323,21 @@ final class Problems {
                 inState(nodes, "full"),
                 "Servers whose disks are full",
                 "Free some space, or add servers. Their replicas move to servers with room after repair.after-ms.");
+        add(
+                neededForTheQuorum(nodes),
+                "Draining servers that keep a last replica, since the running rest would be no quorum",
+                "Start the servers that are down, or drain those too.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
+    }
+
+    private List<String> neededForTheQuorum(List<ClusterStatus.Node> nodes) {
+        List<ClusterStatus.Node> holders =
+                nodes.stream().filter(node -> node.getReplicas() > 0).toList();
+        Set<Long> ids = holders.stream().map(ClusterStatus.Node::getId).collect(Collectors.toSet());
+        return holders.stream()
+                .filter(node -> node.getState().equals("draining") && QuorumGuard.isNeeded(node.getId(), ids, servers))
+                .map(ClusterStatus.Node::getName)
+                .toList();
     }
 
     private static List<String> inState(List<ClusterStatus.Node> nodes, String state) {
