@@ -19,6 +19,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Vouches;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
@@ -28,6 +29,7 @@ import dev.meander.sim.world.World;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
+import dev.meander.wire.WriteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -743,6 +745,42 @@ class HiddenWritesScenarioTest {
                 .extracting(MeanderException::code)
                 .isNotEqualTo(ErrorCode.CONFLICT);
         assertThat(saved).isEmpty();
+    }
+
+    /** Only the two have its receipt. The network delivers the request again once its condition holds. */
+    @Test
+    void aWriteThatWasRefusedForAConflictNeverTakesEffect() {
+        beginOnOneSetOfServers(12);
+        keepHomeLedByPartner();
+        List<WriteRequest> sent = new ArrayList<>();
+        Runnable untap = stage.cluster.network.tap((_, _, message) -> {
+            if (message.hasWrite()) {
+                sent.add(message.getWrite());
+            }
+        });
+        List<Machine> others = stage.cluster.machines.stream()
+                .filter(machine -> machine != restored && machine != partner)
+                .toList();
+        others.forEach(machine -> machine.stop(true));
+        DiskImage copy = restored.drive.image.copy();
+        MeanderException error = stage.client
+                .writeNow(new Edit(bike(0), PLACE, 0, Change.Condition.ABSENT))
+                .error();
+        untap.run();
+        setBack(copy, () -> others.forEach(Machine::start));
+        restored.start();
+        world.runFor(8 * SECONDS);
+        SimClient other = stage.cluster.addClient(options -> options);
+        Edit delete = new Edit(bike(0), null, 0, Change.Condition.NONE);
+        assertThat(other.writeNow(delete).error()).isNull();
+        stage.cluster.network.setCensor(message -> message.hasWrite()
+                ? message.toBuilder().setWrite(sent.getFirst()).build()
+                : message);
+        var _ = other.writeNow(delete);
+
+        assertThat(error)
+                .extracting(MeanderException::code)
+                .isIn(isShownGone(bike(0)) ? ErrorCode.CONFLICT : ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OUTCOME_UNKNOWN);
     }
 
     private void censor(Predicate<Message> lost) {

@@ -233,6 +233,10 @@ final class HomeLeader {
         itemWrites.remove(itemWrite.name);
     }
 
+    void whenShown(Runnable answer) {
+        replica.pairGate.whenShown(answer);
+    }
+
     void fetch(ItemName name, HomeReads.Waiter waiter) {
         reads.fetch(replica, name, waiter);
     }

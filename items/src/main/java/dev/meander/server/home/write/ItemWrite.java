@@ -274,10 +274,11 @@ final class ItemWrite implements GroundCaller.Sender {
             home.services.counters().add(WRITES_REPEATED, decision.repeated() ? 1 : 0);
             WriteResult result = decision.result();
             boolean conflict = result.getFailure().getCode() == Failure.Code.CONFLICT;
-            finish(
-                    conflict && objection != null
-                            ? result.toBuilder().setFailure(objection).build()
-                            : result);
+            WriteResult told = conflict && objection != null
+                    ? result.toBuilder().setFailure(objection).build()
+                    : result;
+            // No ground has a trace of it, and without its receipt a duplicate could yet take effect.
+            home.whenShown(() -> finish(told));
         }
     }
 

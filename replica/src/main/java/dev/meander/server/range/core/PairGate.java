@@ -8,6 +8,7 @@ import dev.meander.server.base.Member;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
+import java.util.ArrayDeque;
 import java.util.function.LongFunction;
 
 /**
@@ -34,6 +35,8 @@ public final class PairGate implements CommitGate {
         boolean reachesRecorders();
     }
 
+    private record Waiter(long index, Runnable action) {}
+
     private final Member replica;
     private final RangeKind kind;
     private final Runnable wake;
@@ -41,6 +44,7 @@ public final class PairGate implements CommitGate {
     private final Records host;
     private final Peers peers;
     private final LongFunction<Command> commands;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
 
     /** The last entry that was held back: by now, by the last tick, and by the one before. */
     private long held;
@@ -100,6 +104,15 @@ public final class PairGate implements CommitGate {
         return false;
     }
 
+    /** Runs the action once an answer may show all that is committed now, unless this replica stops leading first. */
+    public void whenShown(Runnable action) {
+        if (!host.hasPairReports() || (raft.isLeader() && mayShow(raft.commit()))) {
+            action.run();
+        } else {
+            waiters.add(new Waiter(raft.commit(), action));
+        }
+    }
+
     private static boolean isWrite(Command command) {
         return command.hasSteps() || command.hasDrop();
     }
@@ -128,10 +141,14 @@ public final class PairGate implements CommitGate {
     void review() {
         if (!raft.isLeader()) {
             held = 0;
+            waiters.clear();
         } else if (held > raft.commit()) {
             raft.advanceCommit();
         } else if (held > passed()) {
             var _ = mayShow(held);
+        }
+        while (!waiters.isEmpty() && mayShow(waiters.element().index)) {
+            waiters.remove().action.run();
         }
     }
 
