@@ -24,7 +24,9 @@ That ends when a dead server returns. In this layout it also ended after a minut
 | Option | Why not now |
 |---|---|
 | Count the holders in logged memberships too | It must not shrink the quorum: an entry may be uncommitted, and reports went to the old recorders. It changes the argument for safety. |
-| Have the check decide on `vouch` by the saved holders, as it already chooses the dead | It matches "When a server waits" in the guarantees, but asks less of the servers, so it needs a review of its own. |
+| Have the check decide on `vouch` by the saved holders | It matches "When a server waits" in the guarantees, but asks less of the servers, so it needs a review of its own. |
+
+The seeds used to step around the worse form, by starting dead servers until the survivors had the quorum that they count. They now leave them dead for the whole outage, and count the known issue where it shows.
 
 **Tests.** In `OutageScenarioTest`, `aLossOfPowerJustAsADeadServerWasEmptiedNeedsOneVouch` and `aLossOfPowerJustAsADeadServerWasEmptiedOntoASpareLeavesNoQuorum` show the two forms as known issues.
 `aLossOfPowerSoonAfterADeadServerWasEmptiedEndsUnaided` shows that both are over 3 s after the move.
