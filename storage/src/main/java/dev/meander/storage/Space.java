@@ -28,6 +28,7 @@ final class Space {
     static final String FULL = "No space left on device";
 
     private static final Logger LOG = LoggerFactory.getLogger(Space.class);
+    private static final String BROKEN = "Input/output error";
     private static final long MAX_RESERVE_BYTES = 512 << 20;
     private static final long MAX_BALLAST_BYTES = 64 << 20;
     private static final int STORED_PER_BALLAST = 32;
@@ -140,7 +141,9 @@ final class Space {
             attempt.run();
             return true;
         } catch (IOException e) {
-            if (meansFull(e.getMessage()) || volume.getUsableSpace() < BALLAST_STEP_BYTES) {
+            // The text may be in another language, so an unknown one is judged by the free space.
+            boolean broken = String.valueOf(e.getMessage()).contains(BROKEN);
+            if (meansFull(e.getMessage()) || (!broken && volume.getUsableSpace() < BALLAST_STEP_BYTES)) {
                 return false;
             }
             throw e;

@@ -405,6 +405,16 @@ class FullDiskTest {
         done.set(0);
     }
 
+    @Test
+    void aFailingDeviceDoesNotPassForAFullOne() throws IOException {
+        Space space = new Space(volume.resolve("ballast"), new Reporter(Runnable::run, _ -> {}));
+        leaveFree(0);
+        assertThatThrownBy(() -> space.unlessFull(() -> {
+                    throw new IOException("Input/output error");
+                }))
+                .isInstanceOf(IOException.class);
+    }
+
     /** The reserve is 8 MiB. */
     private void leaveFree(int bytes) throws IOException {
         Files.write(volume.resolve("filler"), new byte[(int) volume.toFile().getUsableSpace() - bytes]);
