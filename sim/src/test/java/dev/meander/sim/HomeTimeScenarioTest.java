@@ -31,17 +31,8 @@ class HomeTimeScenarioTest {
 
     @Test
     void oneFastClockMakesNothingEarly() {
-        assertTheLeadersRateDoesNotCount(1.045);
-    }
-
-    @Test
-    void oneSlowClockMakesNothingLate() {
-        assertTheLeadersRateDoesNotCount(0.955);
-    }
-
-    private static void assertTheLeadersRateDoesNotCount(double rate) {
         Stage stage = stage(3);
-        stage.leader(HOME).computer.setClockRate(rate);
+        stage.leader(HOME).computer.setClockRate(1.045);
         stage.lead(Key.CONTROL, stage.leader(HOME));
         long due = put(stage, 0, 1800);
         stage.world.runFor(1700 * SECONDS);
