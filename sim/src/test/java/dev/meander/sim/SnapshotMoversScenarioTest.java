@@ -22,6 +22,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
+import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
@@ -153,11 +154,12 @@ class SnapshotMoversScenarioTest {
         stage.world.runFor(2 * SECONDS);
         early.forEach(machine -> machine.stop(true));
         early.forEach(Machine::wipe);
-        // One at a time, so that a peer vouches for each whichever ranges it shared with the others.
         for (Machine machine : late) {
             machine.stop(true);
             machine.start();
             stage.world.runFor(5 * SECONDS);
+            // Its zone was out, and is a quorum with the dead.
+            Vouches.giveIfAsked(stage.cluster, machine);
         }
         early.forEach(Machine::start);
         stage.world.runFor(120 * SECONDS);
