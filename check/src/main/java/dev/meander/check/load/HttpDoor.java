@@ -186,9 +186,9 @@ final class HttpDoor implements Door {
                 }
                 JsonNode data = JSON.readTree(fields.getOrDefault("data", "{}"));
                 throwAnyError(data);
-                String type = fields.getOrDefault("event", "cursor");
+                String type = fields.get("event");
                 more = listener.told(
-                        type.equals("cursor") ? null : crossing(type, data), Objects.requireNonNull(fields.get("id")));
+                        type == null ? null : crossing(type, data), Objects.requireNonNull(fields.get("id")));
             }
         } catch (UncheckedIOException e) {
             throw new MeanderException(ErrorCode.UNAVAILABLE, "the gateway broke off: " + e);
