@@ -50,7 +50,7 @@ class RevocationScenarioTest {
     }
 
     @Test
-    void aServerHearsOfItFromItsPeersAndAGatewayFromThatServer() {
+    void aGatewayHearsOfItFromTheOneServerThatItReaches() {
         Computer server = others().getFirst();
         stage.cluster.network.separate(List.of(server), control());
         stage.cluster.network.separate(
@@ -62,6 +62,22 @@ class RevocationScenarioTest {
         compareAfter(10);
         assertThat(copy.bearerOf("token")).isNull();
         assertThat(ask(AccessRequest.newBuilder()).getOthersMayServe()).isFalse();
+    }
+
+    @Test
+    void aServerThatHasMissedItHearsOfItThoughTheControlRangeIsDown() {
+        Computer server = others().getFirst();
+        List<Computer> rest =
+                Stream.concat(control().stream(), others().stream().skip(1)).toList();
+        stage.cluster.network.separate(List.of(gateway.computer), rest);
+        Runnable heal = stage.cluster.network.separate(List.of(server), rest);
+        revoke();
+        compareAfter(3);
+        assertThat(copy.bearerOf("token")).isNotNull();
+        stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL)).forEach(machine -> machine.stop(true));
+        heal.run();
+        compareAfter(20);
+        assertThat(copy.bearerOf("token")).isNull();
     }
 
     @Test

@@ -1,0 +1,18 @@
+# A token that may only read one layer can end other layers' cursors (open)
+
+**Found by** the model that built the grants.
+
+**How it shows.** One feed, large grid or tile of a busy layer has it recorded. Its records fill `history.mb`, and a quiet layer's cursor fails with `cursor_expired` long before the retention. No change is skipped silently.
+
+**Cause.** A server has one history, whose blocks mix all layers, and one time up to which it has deleted them.
+
+**No fix was built.** These were weighed:
+
+| Way | Against |
+|---|---|
+| A right to start a recording | Feeds, watches and tiles all need it, so nearly every reader would have it. |
+| Stop recording the largest layer when the room is spent | That ends the feeds of a busy layer that keep up, which work today. |
+| Give quiet layers blocks of their own | Each would keep a whole segment of the file from being freed. |
+| Append the quiet layers' records again before a block is deleted | The likeliest. It needs a deletion time for each layer in the saved coverage, in the replies that say what a server lacks, and in the copying of history to new replicas. A mistake there skips changes silently. |
+
+**Test.** `SharedHistoryScenarioTest`, which is expected to fail.
