@@ -332,9 +332,30 @@ class BackupCommandsTest {
     }
 
     @Test
-    void aShareBeyondTheLastPartHasNothingToDoEvenOnceTheRestoreIsComplete() {
-        to.put("mine", "one", 1, 2, new byte[0]);
-        on(target.dir(), "restore", good, "--share=17/32").exits(Exit.OK, "this share has none");
+    void withMoreSharesThanPartsTheLastCompletesTheRestore() {
+        on(target.dir(), "backup", dir).ok();
+        for (int share = 1; share <= 17; share++) {
+            JsonNode result = on(target.dir(), "restore", dir, "--json", "--share=" + share + "/17")
+                    .ok()
+                    .json();
+            assertThat(result.get("complete").asBoolean()).isEqualTo(share == 17);
+        }
+        assertThat(to.layers()).isEmpty();
+    }
+
+    /** The ledger is made older than the cluster's ranges, as a recovery leaves it. */
+    @Test
+    void partsThatWereDoneBeforeARecoveryAreLoadedAgain() {
+        on(target.dir(), "restore", good, "--share=1/2").ok();
+        loseDuringTheRestore("movers");
+        Item ledger = to.get(LEDGER, "progress").orElseThrow();
+        Map<String, Object> fields = new HashMap<>(ledger.fields());
+        fields.put("epoch", -1);
+        to.write(Write.put(LEDGER, "progress", -90, 0, ledger.value()).fields(fields));
+
+        on(target.dir(), "restore", good).ok();
+
+        assertThat(to.layers()).isEqualTo(from.layers());
     }
 
     @Test

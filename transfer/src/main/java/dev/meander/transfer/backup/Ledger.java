@@ -5,6 +5,9 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
 import java.util.BitSet;
 import java.util.Map;
@@ -29,8 +32,11 @@ final class Ledger {
 
     private static final String NUMBER_FIELD = "restore";
 
+    /** Counts the recoveries before the parts were done. A later one may have lost some of their items. */
+    private static final String EPOCH_FIELD = "epoch";
+
     /** @param number for {@link Write#restoring} */
-    record Progress(long number, BitSet done) {}
+    record Progress(long number, long epoch, BitSet done) {}
 
     private final MeanderClient client;
     private final String backup;
@@ -54,7 +60,7 @@ final class Ledger {
             if (ledger == null && items > 0) {
                 throw notEmpty(items);
             } else if (ledger == null) {
-                saved(put(new BitSet(), CLAIM_FIELD, true).ifAbsent());
+                saved(claim(true).ifAbsent());
             } else if (Boolean.FALSE.equals(ledger.fields().get(CLAIM_FIELD))) {
                 client.endRestore(ledger.version());
             } else if (isClaim(client, ledger)) {
@@ -62,10 +68,12 @@ final class Ledger {
             } else if (number(own(ledger)) == 0) {
                 // 0.3.0 has begun it.
                 client.beginRestore(ledger.version());
-                saved(put(done(ledger), ledger.version()).ifVersion(ledger.version()));
+                saved(put(done(ledger), ledger.version(), 0).ifVersion(ledger.version()));
+            } else if (epoch(ledger) < lastRecovery()) {
+                saved(put(new BitSet(), number(ledger), lastRecovery()).ifVersion(ledger.version()));
             } else {
                 client.beginRestore(number(ledger));
-                return new Progress(number(ledger), done(ledger));
+                return new Progress(number(ledger), epoch(ledger), done(ledger));
             }
         }
     }
@@ -77,7 +85,7 @@ final class Ledger {
             client.beginRestore(claim);
             empty = client.countAll() == 1;
         }
-        saved((empty ? put(new BitSet(), claim) : put(new BitSet(), CLAIM_FIELD, false)).ifVersion(claim));
+        saved((empty ? put(new BitSet(), claim, lastRecovery()) : claim(false)).ifVersion(claim));
     }
 
     /** 0.4.0 and 0.5.0 gave a claim its number before they closed the cluster, and may have got no further. */
@@ -98,22 +106,22 @@ final class Ledger {
     }
 
     /** Records that all of a part is saved. Gives the parts that are done. */
-    synchronized BitSet mark(long number, int part) {
+    synchronized BitSet mark(Progress begun, int part) {
         while (true) {
-            Item ledger = current(number);
+            Item ledger = current(begun);
             BitSet done = done(ledger);
             done.set(part);
-            if (saved(put(done, number).ifVersion(ledger.version()))) {
+            if (saved(put(done, begun.number, begun.epoch).ifVersion(ledger.version()))) {
                 return done;
             }
         }
     }
 
     /** For a restore whose parts are all done. Fails if the cluster has fewer items that never expire than this. */
-    void check(long number, long lasting) {
+    void check(Progress begun, long lasting) {
         long items = client.countLasting() - 1;
         // It was among them only if it is still there.
-        current(number);
+        current(begun);
         if (items < lasting) {
             throw conflict("every part was restored, but the cluster has " + items + " items that never expire, and"
                     + " the backup " + lasting + ". Some were lost or deleted meanwhile. Drop the layer " + LAYER
@@ -129,11 +137,27 @@ final class Ledger {
         }
     }
 
-    private Item current(long number) {
-        return client.get(LAYER, ID)
-                .filter(ledger -> number(ledger) == number)
+    private Item current(Progress begun) {
+        Item ledger = client.get(LAYER, ID)
+                .filter(found -> number(found) == begun.number)
                 .orElseThrow(() -> conflict("the layer " + LAYER + " has gone: it was dropped, or another"
                         + " process has finished this restore"));
+        if (Math.max(epoch(ledger), lastRecovery()) > begun.epoch) {
+            throw conflict(
+                    "the cluster has been recovered during the restore, and may have lost items of any part. Run the restore again, with all its shares");
+        }
+        return ledger;
+    }
+
+    private long lastRecovery() {
+        return client.readMap(map -> map.routes(new Span(Key.FIRST, Key.CONTROL)).stream()
+                .mapToLong(route -> Ids.epochOf(route.generation()))
+                .max()
+                .orElse(0));
+    }
+
+    private static long epoch(Item ledger) {
+        return ledger.fields().get(EPOCH_FIELD) instanceof Number epoch ? epoch.longValue() : 0;
     }
 
     private Item own(Item ledger) {
@@ -152,12 +176,16 @@ final class Ledger {
         return BitSet.valueOf(ledger.value());
     }
 
-    private Write put(BitSet done, long number) {
-        return put(done, NUMBER_FIELD, Long.toString(number));
+    private Write put(BitSet done, long number, long epoch) {
+        return put(done, Map.of(BACKUP_FIELD, backup, NUMBER_FIELD, Long.toString(number), EPOCH_FIELD, epoch));
     }
 
-    private Write put(BitSet done, String field, Object value) {
-        return Write.put(LAYER, ID, -90, 0, done.toByteArray()).fields(Map.of(BACKUP_FIELD, backup, field, value));
+    private Write claim(boolean stands) {
+        return put(new BitSet(), Map.of(BACKUP_FIELD, backup, CLAIM_FIELD, stands));
+    }
+
+    private static Write put(BitSet done, Map<String, Object> fields) {
+        return Write.put(LAYER, ID, -90, 0, done.toByteArray()).fields(fields);
     }
 
     /** False if another machine wrote first. */

@@ -41,37 +41,47 @@ public final class Restore {
      * @throws MeanderException with {@code CONFLICT} if the cluster has items that are not from this restore
      */
     public int run(int threads) throws IOException {
-        if (share.number() > backup.parts()) {
-            notes.accept("The backup has only " + backup.parts() + " parts, so this share has none.");
-            return backup.parts();
-        }
+        // A share beyond the backup's parts gets an empty one, so that whichever share ends last completes the restore.
+        int parts = Math.max(backup.parts(), share.of());
         try (MeanderClient client = connect.get()) {
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
             Ledger ledger = new Ledger(client, backup.id());
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
-            BitSet done = progress.done();
-            List<Integer> own = IntStream.range(0, backup.parts())
+            BitSet done = progress.done().get(0, parts);
+            List<Integer> own = IntStream.range(0, parts)
                     .filter(part -> part % share.of() == share.number() - 1 && !done.get(part))
                     .boxed()
                     .toList();
             if (!done.isEmpty()) {
-                notes.accept("Resuming: " + done.cardinality() + " of " + backup.parts() + " parts are restored.");
+                notes.accept("Resuming: " + done.cardinality() + " of " + parts + " parts are restored.");
             } else if (backup.bytes() >= MIN_LAYOUT_BYTES) {
                 layOut(client);
             }
-            tally.expect(own.stream().mapToLong(backup::items).sum());
-            AtomicInteger left = new AtomicInteger(backup.parts() - done.cardinality());
+            tally.expect(own.stream()
+                    .filter(part -> part < backup.parts())
+                    .mapToLong(backup::items)
+                    .sum());
+            AtomicInteger left = new AtomicInteger(parts - done.cardinality());
             Workers.each(threads, own, connect, (sender, part) -> {
-                load(sender, servers, new Loader.Portion(backup.parts(), Math.min(threads, own.size())), number, part);
+                if (part < backup.parts()) {
+                    load(
+                            sender,
+                            servers,
+                            new Loader.Portion(backup.parts(), Math.min(threads, own.size())),
+                            number,
+                            part);
+                }
                 left.accumulateAndGet(
-                        backup.parts()
-                                - retry.call(() -> ledger.mark(number, part)).cardinality(),
+                        parts
+                                - retry.call(() -> ledger.mark(progress, part))
+                                        .get(0, parts)
+                                        .cardinality(),
                         Math::min);
             });
             if (left.get() == 0) {
-                retry.run(() -> ledger.check(number, backup.lasting()));
+                retry.run(() -> ledger.check(progress, backup.lasting()));
                 Layout.finish(client);
                 retry.run(() -> ledger.close(number));
             }
