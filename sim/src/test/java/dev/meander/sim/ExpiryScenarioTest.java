@@ -323,6 +323,36 @@ class ExpiryScenarioTest {
         assertGoes(stage, 0, began + 120 * SECONDS, stage.world.now() - began);
     }
 
+    /** The home has no copy. The only server that knows the time stands still as the control range is founded. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void soDoesOneWhoseSurvivorIsLateToReport(long seed) {
+        Stage stage = new Stage(seed, 4, Map.of());
+        List<Machine> all = stage.cluster.machines;
+        List<Machine> lost = all.subList(0, 3);
+        all.forEach(machine -> machine.computer.jumpWallClock(DAY));
+        long due = stage.world.now() + 120 * SECONDS;
+        write(stage, 0, null, 120);
+        stage.place(Stage.key(bike(0), stage.town.place()), all.subList(1, 4));
+        stage.place(HOME, lost);
+        lost.forEach(machine -> machine.stop(true));
+        lost.forEach(Machine::wipe);
+        lost.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+        pauseOnceTheControlRangeIsLed(stage, all.getLast());
+        new Operator(stage.cluster).recover();
+
+        assertGoes(stage, 0, due);
+    }
+
+    private static void pauseOnceTheControlRangeIsLed(Stage stage, Machine machine) {
+        if (stage.cluster.running().stream().anyMatch(any -> any.host().leadsControl())) {
+            stage.world.after(5 * SECONDS, machine.pause());
+        } else {
+            stage.world.after(MILLIS, () -> pauseOnceTheControlRangeIsLed(stage, machine));
+        }
+    }
+
     /** No server can tell this from a cluster that was without power for a day. */
     @Test
     void clocksThatLeapWhileAllMachinesAreOffDeleteNothingEarly() {

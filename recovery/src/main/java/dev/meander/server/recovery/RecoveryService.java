@@ -159,6 +159,7 @@ public final class RecoveryService {
         if (!host.takeUp(fence.getVersion())) {
             return;
         }
+        services.clusterTime().adopt(fence.getTimeMs());
         if (host.cluster() == 0) {
             host.joined(fence.getCluster());
         }

@@ -62,6 +62,13 @@ public final class ClusterTime {
                 .build();
     }
 
+    /** For a new disk that joins in a recovery. If none of the servers that report had a time, it would begin anew. */
+    public void adopt(long millis) {
+        if (offsetMillis == UNKNOWN && millis != 0) {
+            offsetMillis = millis - machine.millis();
+        }
+    }
+
     /** Takes bounds that held at some instant between that one and now, unless the copy is within the slack of them. */
     public void learn(TimeBounds told, long sinceNanos, long slackMillis) {
         if (told.getEarliestMs() == 0 || told.getLatestMs() - told.getEarliestMs() > VAGUE_MILLIS) {

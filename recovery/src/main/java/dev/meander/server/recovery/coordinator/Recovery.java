@@ -349,6 +349,10 @@ public final class Recovery {
         return Fence.newBuilder()
                 .setVersion(surveys.version())
                 .setCluster(state.census.cluster())
+                .setTimeMs(
+                        state.census.allKnow(Protocol.SINCE_0_6)
+                                ? session.keptMillis(state.census.answers().keySet())
+                                : 0)
                 .addAllServers(session.map.servers())
                 .addAllSpans(Lists.transform(state.plan.lost().spans(), Wire::of));
     }

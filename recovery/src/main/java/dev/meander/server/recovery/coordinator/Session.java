@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -70,6 +72,9 @@ final class Session {
     /** The node that has answered last at each address. */
     private final Map<String, Long> occupants = new TreeMap<>();
 
+    /** By node, the cluster time that it last gave, less this loop's clock. */
+    private final Map<Long, Long> timeOffsets = new HashMap<>();
+
     private long clock;
     private long liveMillis;
     private long savedMillis;
@@ -98,7 +103,18 @@ final class Session {
         return liveMillis != 0 ? liveMillis : savedMillis != 0 ? savedMillis : clock / 1000;
     }
 
+    /** The cluster time to go on from: the median of these nodes' copies, or else the set-aside folders'. 0 if none is known. */
+    long keptMillis(Set<Long> nodes) {
+        List<Long> offsets = Maps.filterKeys(timeOffsets, nodes::contains).values().stream()
+                .sorted()
+                .toList();
+        return offsets.isEmpty() ? savedMillis : offsets.get(offsets.size() / 2) + loop.nanos() / 1_000_000;
+    }
+
     private void learnTime(RecoveryReply.Survey survey) {
+        if (survey.getTimeMs() != 0) {
+            timeOffsets.put(survey.getSelf().getId(), survey.getTimeMs() - loop.nanos() / 1_000_000);
+        }
         if (survey.getTimeMs() != 0 && (liveMillis == 0 || survey.getTimeMs() < liveMillis)) {
             liveMillis = survey.getTimeMs();
         }
