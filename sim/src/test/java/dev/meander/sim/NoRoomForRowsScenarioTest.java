@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class NoRoomForRowsScenarioTest {
     private static final long ALL_MEMORY = 1 << 20;
     private static final Duration SHORT = Duration.ofMillis(200);
+    private static final Terms UNMET = new Terms(List.of(new Clause("s", "=", "red")), null, null);
     private static final double STRIP_DEGREES = 0.0015;
 
     /** For each server, as many requests as one long answer may have there. */
@@ -74,6 +75,22 @@ class NoRoomForRowsScenarioTest {
                 .allMatch(result -> result.error() == null && result.value().isPresent());
     }
 
+    /** So a watch, whose first search this is, never becomes ready. */
+    @Test
+    void aSearchThatFindsNothingReadsEachPieceOnce() {
+        Stage stage = crammed(ALL_MEMORY);
+        stage.world.runFor(10 * SECONDS);
+        Question all = Question.search(stage.town.whole());
+        long before = stage.cluster.total("block_reads");
+        assertThat(stage.client.readNow(all).error()).isNull();
+        long once = stage.cluster.total("block_reads") - before;
+        assertThat(stage.client.readNow(all.with(UNMET)).error()).isNull();
+        long reads = stage.cluster.total("block_reads") - before - once;
+
+        KnownIssue.shows(
+                "block reads", () -> assertThat(reads).as("block reads").isLessThan(once * 3 / 2));
+    }
+
     private static void assertServed(List<Result> results) {
         assertThat(results).extracting(Result::error).containsOnlyNulls();
     }
@@ -99,12 +116,11 @@ class NoRoomForRowsScenarioTest {
         stage.world.runFor(10 * SECONDS);
 
         Point centre = stage.town.whole().centre();
-        Terms unmet = new Terms(List.of(new Clause("s", "=", "red")), null, null);
         List<Result> results = new ArrayList<>();
         for (int i = 0; i < STRIPS; i++) {
             double south = centre.lat() + (i - STRIPS / 2.0) * STRIP_DEGREES;
             Area strip = new Area.Box(south, centre.lon() - 1, south + STRIP_DEGREES, centre.lon() + 1);
-            reader.read(Question.search(strip).with(unmet), Pace.EAGER, results::add);
+            reader.read(Question.search(strip).with(UNMET), Pace.EAGER, results::add);
         }
         stage.cluster.await("the searches", 30, () -> results.size() == STRIPS);
         var _ = stage.cluster.history.check();
