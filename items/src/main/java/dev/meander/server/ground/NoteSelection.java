@@ -2,6 +2,7 @@ package dev.meander.server.ground;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
@@ -9,7 +10,9 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.Note;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Adds to one reply the notes that it needs: moves from the answered ground to some other part of the area. */
 public final class NoteSelection {
@@ -19,6 +22,9 @@ public final class NoteSelection {
     private final SpanSet origins = new SpanSet();
     private final SpanSet safeDestinations;
     private long layerBits;
+
+    /** Where in the reply each name's note is. A client follows only the newest. */
+    private final Map<ByteString, Integer> positions = new HashMap<>();
 
     /** The reply must have its answered spans. */
     public NoteSelection(QueryRequest request, Area area, QueryReply.Builder reply) {
@@ -52,8 +58,17 @@ public final class NoteSelection {
             if (area.contains(note.getFromLat(), note.getFromLon())
                     && (layers.isEmpty()
                             || layers.contains(ItemName.of(note.getName()).layer()))) {
-                reply.addNotes(note);
+                add(note);
             }
         });
+    }
+
+    private void add(Note note) {
+        Integer position = positions.putIfAbsent(note.getName(), reply.getNotesCount());
+        if (position == null) {
+            reply.addNotes(note);
+        } else if (note.getVersion() > reply.getNotes(position).getVersion()) {
+            reply.setNotes(position, note);
+        }
     }
 }

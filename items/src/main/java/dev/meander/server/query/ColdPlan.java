@@ -8,12 +8,12 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.geo.Vicinity;
 import dev.meander.server.ground.GroundState;
+import dev.meander.storage.BlockGuide;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class ColdPlan {
 
     private final Area area;
     private final @Nullable Circle centre;
-    private final ToLongFunction<Span> storedBytes;
+    private final BlockGuide guide;
     private final Predicate<Span> passed;
     private final @Nullable BiPredicate<GroundState, Span> mayHoldLayers;
     private final PriorityQueue<Piece> pieces =
@@ -48,14 +48,14 @@ final class ColdPlan {
     ColdPlan(
             Area area,
             boolean nearestFirst,
-            ToLongFunction<Span> storedBytes,
+            BlockGuide guide,
             Predicate<Span> passed,
             @Nullable BiPredicate<GroundState, Span> mayHoldLayers) {
         this.mayHoldLayers = mayHoldLayers;
         this.passed = passed;
         this.area = area;
         this.centre = nearestFirst && area instanceof Vicinity near ? near.circle() : null;
-        this.storedBytes = storedBytes;
+        this.guide = guide;
     }
 
     /** Lets it choose among these keys of a range that the search holds. */
@@ -85,8 +85,8 @@ final class ColdPlan {
         long left = allowance;
         for (int step = 0; step < MAX_STEPS && left > 0 && !pieces.isEmpty(); step++) {
             Piece piece = pieces.remove();
-            long bytes = storedBytes.applyAsLong(piece.keys);
-            Key middle = bytes > pieceBytes ? middle(piece.keys) : null;
+            long bytes = guide.bytesIn(piece.keys);
+            Key middle = bytes > pieceBytes && bytes > bytesOfBlocksAt(piece.keys.start()) ? middle(piece.keys) : null;
             if (middle == null) {
                 chosen.add(piece.keys);
                 left -= Math.max(1, bytes);
@@ -96,6 +96,11 @@ final class ColdPlan {
             }
         }
         return chosen;
+    }
+
+    /** A block is as large as its one row may be, and no halving makes it smaller. */
+    private long bytesOfBlocksAt(Key key) {
+        return guide.bytesIn(guide.blocksAround(Span.of(key)));
     }
 
     private void add(GroundState range, Span keys) {
@@ -110,7 +115,7 @@ final class ColdPlan {
     }
 
     private Span head(Span keys, long bytes) {
-        Key middle = storedBytes.applyAsLong(keys) > bytes ? middle(keys) : null;
+        Key middle = guide.bytesIn(keys) > bytes ? middle(keys) : null;
         return middle == null ? keys : head(new Span(keys.start(), middle), bytes);
     }
 

@@ -110,11 +110,7 @@ final class LeasedGround implements Ground {
 
     private ColdPlan plan(Area area, boolean nearestFirst) {
         return new ColdPlan(
-                area,
-                nearestFirst,
-                replicas.guide()::bytesIn,
-                this::isPassed,
-                layers.isEmpty() ? null : this::mayHoldLayers);
+                area, nearestFirst, replicas.guide(), this::isPassed, layers.isEmpty() ? null : this::mayHoldLayers);
     }
 
     private boolean isPassed(Span keys) {

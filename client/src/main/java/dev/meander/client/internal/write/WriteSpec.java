@@ -58,9 +58,12 @@ public final class WriteSpec {
         return new WriteSpec(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, Extras.NONE);
     }
 
-    /** Of its value and fields. */
+    /** Of its value, fields, conditions and amounts to add. */
     public int bytes() {
-        return value.length + extras.attributes.size();
+        return value.length
+                + extras.attributes.size()
+                + extras.where.toWire().size()
+                + (extras.patch == null ? 0 : extras.patch.getAdd().size());
     }
 
     /** Whether it fails for want of its item, whatever its conditions. */
