@@ -14,6 +14,8 @@
 | Compare the times at which the request and the close were read | A cold or busy gateway reads them far apart though they came together. |
 | Send an interim reply, and see whether a reset comes | Redis has no such reply. |
 
-**Cost.** A timer of 25 ms for each connection with a change in progress. A put that was folded into an abandoned one is refused with it. An attempt that a server has already cannot be called back.
+At first a waiting caller's put was refused along with an abandoned one that it had been folded into. A model that tried to break the fix showed that in 30 tries of 30. Such a put now gets an attempt of its own.
 
-**Test.** `HungUpCallersTest`.
+**Cost.** A timer of 25 ms for each connection with a change in progress. An attempt that a server has already cannot be called back.
+
+**Test.** `HungUpCallersTest`, and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.

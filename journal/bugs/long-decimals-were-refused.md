@@ -8,6 +8,8 @@
 
 **Fix.** A fraction becomes the nearest double. Only what may be an id is refused, unless it is how a double is printed. With `=` and `!=`, digits that no number holds are a text: no field can have that number, so the answer is right. My first version let `18446744073709551615.0` through as a fraction, which the old test caught.
 
-**Cost.** `1.0000000000000001` is stored as 1. An id of 20 digits that ends in three zeros may pass as a double.
+`import` had relied on that refusal to keep a cell as a text. A model that tried to break the fix found 13 of 100,000 ids of 20 digits turned into doubles. A cell now has the old rule, under a name of its own.
+
+**Cost.** `1.0000000000000001` is stored as 1. As a JSON number, about one id of 20 digits in 8,000 passes as a double, while the rest are refused.
 
 **Test.** `FieldsTest.numbersAreHeldExactlyOrRefused` and `digitsThatNoNumberHoldsStillFindTheirText`.

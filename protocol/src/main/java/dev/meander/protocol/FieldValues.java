@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class FieldValues {
     private static final long FIRST_LONG = 1L << 53;
 
+    /** Every double has a spelling of at most so many significant digits. */
+    private static final int DOUBLE_DIGITS = 17;
+
     /** More than any double takes when it is written out in full. */
     private static final int MAX_NUMBER_CHARS = 1100;
 
@@ -63,7 +66,7 @@ public final class FieldValues {
             throw inexact(text);
         }
         BigDecimal given = decimal(text);
-        if (given.scale() <= 0 && given.compareTo(LEAST_LONG) >= 0 && given.compareTo(GREATEST_LONG) <= 0) {
+        if (fitsLong(given)) {
             return of(given.longValueExact());
         }
         boolean mayBeId = DIGITS.matcher(text).matches() || isLong(nearest);
@@ -73,9 +76,27 @@ public final class FieldValues {
         return of(nearest);
     }
 
+    /** Of a text that {@link #number} takes: whether the number says all that its digits do, and is no rounded id. */
+    public static boolean keepsAllDigits(String text) {
+        BigDecimal given = decimal(text);
+        double nearest = Double.parseDouble(text);
+        if (fitsLong(given)) {
+            return true;
+        }
+        if (DIGITS.matcher(text).matches() || isLong(nearest) || (given.scale() > 0 && nearest == Math.rint(nearest))) {
+            return false;
+        }
+        return given.precision() <= DOUBLE_DIGITS
+                || given.subtract(new BigDecimal(nearest)).abs().compareTo(given.ulp()) < 0;
+    }
+
+    private static boolean fitsLong(BigDecimal given) {
+        return given.scale() <= 0 && given.compareTo(LEAST_LONG) >= 0 && given.compareTo(GREATEST_LONG) <= 0;
+    }
+
     /** Whether programs print the double so: rounded to at most 17 digits. */
     private static boolean isSpellingOf(double number, BigDecimal given) {
-        return given.precision() <= 17
+        return given.precision() <= DOUBLE_DIGITS
                 && new BigDecimal(number, new MathContext(given.precision())).compareTo(given) == 0;
     }
 

@@ -234,6 +234,14 @@ class FieldsTest {
     }
 
     @Test
+    void aTextThatIsTakenMayStillSayMoreThanItsNumber() {
+        assertThat(List.of("0.1", "0.10000000000000000555", "9007199254740993", "6.02e23"))
+                .allMatch(FieldValues::keepsAllDigits);
+        assertThat(List.of("89493702585470340000", "1.0000000000000001", "0.12345678901234567890123"))
+                .noneMatch(FieldValues::keepsAllDigits);
+    }
+
+    @Test
     void aNumberIsNeitherAboveNorBelowAText() {
         for (String text : List.of("unknown", "4", "100", "30", "")) {
             assertThat(List.of("battery>30", "battery>=30", "battery<30", "battery<=30", "battery>false"))

@@ -5,6 +5,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Adds to one item go one at a time, and wait for each other in their client. */
+/** Writes of one item go one at a time, and wait for each other in their client. */
 class BusyItemScenarioTest {
     private static final Write ADD = Write.patch("gates", "g").at(1, 2).upsert().add("n", 1);
 
@@ -57,6 +58,21 @@ class BusyItemScenarioTest {
         awaitAll();
 
         assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
+    @Test
+    void aPutOutlivesTheAbandonedOneThatItWasFoldedInto() {
+        AsyncClient client = stage.client.client;
+        var _ = client.put("gates", "g", 1, 1, new byte[0]);
+        var awaited = client.put("gates", "g", 2, 2, new byte[0]);
+        var abandoned = client.abandoningChangesIf(() -> true).put("gates", "g", 3, 3, new byte[0]);
+        stage.cluster.await("the put", 10, awaited::isDone);
+        var item = client.get("gates", "g");
+        stage.cluster.await("the get", 10, item::isDone);
+
+        assertThat(abandoned).isCompletedExceptionally();
+        assertThat(awaited).isCompleted();
+        assertThat(item.join().orElseThrow().lat()).isEqualTo(2);
     }
 
     private long timeOfOne() {

@@ -117,7 +117,8 @@ final class FieldColumns {
     /** A cell stays a text unless a number keeps all that it says. */
     private static @Nullable Object ofCell(String cell) {
         try {
-            return cell.isEmpty() ? null : CODE.matcher(cell).matches() ? cell : FieldValues.guess(cell);
+            Object value = cell.isEmpty() ? null : CODE.matcher(cell).matches() ? cell : FieldValues.guess(cell);
+            return value instanceof Number && !FieldValues.keepsAllDigits(cell) ? cell : value;
         } catch (IllegalArgumentException tooManyDigits) {
             return cell;
         }

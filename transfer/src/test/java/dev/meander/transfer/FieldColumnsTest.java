@@ -29,7 +29,15 @@ class FieldColumnsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"+4930123", "00420", "12E3", "89490200001234567890", "0.12345678901234567890123"})
+    @ValueSource(
+            strings = {
+                "+4930123",
+                "00420",
+                "12E3",
+                "89493702585470340000",
+                "89490200001234567890",
+                "0.12345678901234567890123"
+            })
     void aCellThatANumberWouldChangeIsAText(String cell) {
         assertThat(ofCell(cell)).isEqualTo(cell);
     }

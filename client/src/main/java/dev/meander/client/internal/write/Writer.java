@@ -155,8 +155,12 @@ public final class Writer implements Lanes.Owner {
         Route route = cluster.map.route(pending.homeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.CLOSED);
-        } else if (pending.caller.isAbandoned()) {
+        } else if (pending.isAbandoned()) {
+            PendingWrite awaited = pending.unfold(put -> !put.caller.isAbandoned());
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.ABANDONED);
+            if (awaited != null) {
+                release(awaited);
+            }
         } else if (pending.deadlineNanos <= now) {
             expire(pending.takeLate(now), route, now);
             file(pending, now);
