@@ -36,7 +36,7 @@ final class PageCopy {
 
     private static int checksum(ByteBuffer file) {
         CRC32C crc = new CRC32C();
-        crc.update(file.array(), Integer.BYTES, BYTES - Integer.BYTES);
+        crc.update(file.slice(Integer.BYTES, BYTES - Integer.BYTES));
         return (int) crc.getValue();
     }
 }
