@@ -28,8 +28,10 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.world.World;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.InsertRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -318,5 +320,54 @@ class BulkInsertScenarioTest {
                 .isEqualTo(IntStream.range(1, 100)
                         .mapToObj(i -> lost.contains(needed.apply(i)) ? ErrorCode.UNAVAILABLE : null)
                         .toList());
+    }
+
+    @Test
+    void aLoadWithAShortTimeoutWaitsForAHomeThatIsBrieflyBusy() {
+        Stage stage = new Stage(1, 3, Map.of());
+        refuseInsertsFor(stage, World.SECONDS / 2);
+        assertThat(loadOne(stage).saved()).isTrue();
+    }
+
+    @Test
+    void aLoadThatGoesOnAsOrdinaryWritesEndsWithinOneTimeout() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(1);
+        refuseInsertsFor(stage, World.SECONDS);
+        stage.cluster.network.tap((_, _, message) -> {
+            if (message.hasWrite()) {
+                stage.cluster.machines.forEach(Machine::pause);
+            }
+        });
+        long began = stage.world.now();
+        assertThat(loadOne(stage).saved()).isFalse();
+        KnownIssue.shows(
+                "the time taken",
+                () -> assertThat(stage.world.now() - began).as("the time taken").isLessThan(7 * World.SECONDS / 2));
+    }
+
+    private static Outcome loadOne(Stage stage) {
+        var load = DropScenarios.begin(
+                stage.cluster.addClient(options -> options.withTimeout(Duration.ofSeconds(3))),
+                client -> client.load(List.of(Write.put("bikes", "b0", 1, 2, new byte[0]))));
+        stage.cluster.await("the load", 30, load::isDone);
+        return load.join().getFirst();
+    }
+
+    /** As overloaded. */
+    private static void refuseInsertsFor(Stage stage, long nanos) {
+        long end = stage.world.now() + nanos;
+        stage.cluster.network.setCensor(message -> {
+            if (message.hasInsert() && stage.world.now() < end) {
+                return message.toBuilder()
+                        .setInsert(InsertRequest.getDefaultInstance())
+                        .build();
+            }
+            return message.getFailure().getCode() == Failure.Code.INVALID
+                    ? message.toBuilder()
+                            .setFailure(Wire.failure(Failure.Code.OVERLOADED, "busy"))
+                            .build()
+                    : message;
+        });
     }
 }

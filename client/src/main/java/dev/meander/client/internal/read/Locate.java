@@ -153,8 +153,11 @@ public final class Locate extends Operation {
                 || failure.getCode() == Failure.Code.UNAUTHORIZED
                 || (failure.getCode() == Failure.Code.UNAVAILABLE && mayBeUnpacked())
                 || (failure.getCode() == Failure.Code.OVERLOADED
-                        && !mayHaveTakenEffect()
-                        && nanosLeft() < cluster.map.failover().stallNanos());
+                        && mayBeUnpacked()
+                        && nanosLeft()
+                                < Math.min(
+                                        cluster.map.failover().stallNanos(),
+                                        scope.options.timeout().toNanos() / 2));
     }
 
     /** An insert needs the ranges of all its items. While none is in doubt they can go one by one, and each needs only its own. */
