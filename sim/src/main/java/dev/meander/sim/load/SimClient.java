@@ -204,11 +204,15 @@ public final class SimClient {
     void getAll(List<Name> names, Runnable done) {
         begin(() -> {
             running += names.size() - 1;
+            // They note when they begin, and the client may be paused inside the call.
+            List<Reading> readings = names.stream()
+                    .map(name -> new Reading(Question.get(name), Pace.EAGER, _ -> {}))
+                    .toList();
             CompletableFuture<List<ReadResult<Optional<Item>>>> all = client.getAll(names.stream()
                     .map(name -> ItemKey.of(name.layer(), name.id()))
                     .toList());
             IntStream.range(0, names.size())
-                    .forEach(i -> new Reading(Question.get(names.get(i)), Pace.EAGER, _ -> {})
+                    .forEach(i -> readings.get(i)
                             .once(
                                     all.thenApply(results -> results.get(i).get()),
                                     item -> withoutDistance(item.stream().toList())));
@@ -221,13 +225,16 @@ public final class SimClient {
     void searchAll(List<Question> questions, Runnable done) {
         begin(() -> {
             running += questions.size() - 1;
+            List<Reading> readings = questions.stream()
+                    .map(question -> new Reading(
+                            question,
+                            Pace.EAGER,
+                            result -> world.count("read.among-searches", result.error() == null ? 1 : 0)))
+                    .toList();
             CompletableFuture<List<ReadResult<Answer>>> all =
                     client.searchAll(questions.stream().map(SimClient::toSearch).toList());
             IntStream.range(0, questions.size())
-                    .forEach(i -> new Reading(
-                                    questions.get(i),
-                                    Pace.EAGER,
-                                    result -> world.count("read.among-searches", result.error() == null ? 1 : 0))
+                    .forEach(i -> readings.get(i)
                             .once(all.thenApply(results -> results.get(i).get()), this::hits));
             await(all, (_, _) -> done.run());
         });
