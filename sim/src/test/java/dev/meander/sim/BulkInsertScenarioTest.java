@@ -102,7 +102,7 @@ class BulkInsertScenarioTest {
                                 : Question.get(anyName(stage, first)),
                         Pace.EAGER,
                         _ -> {});
-                stage.world.runFor(stage.world.between(1, 10 * MILLIS));
+                stage.world.runFor(stage.world.between(1, 3 * MILLIS));
                 if (stage.world.chance(0.04)) {
                     nemesis.inject(stage.world.pick(FAULTS));
                 } else if (stage.world.chance(0.02)) {

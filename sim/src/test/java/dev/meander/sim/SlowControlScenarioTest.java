@@ -70,11 +70,10 @@ class SlowControlScenarioTest {
 
         assertThat(leader.host().leadsControl()).isTrue();
 
+        assertThat(sent.count("stray reports")).isLessThan(sent.count("answers") / 20);
         // Each server may have one waiting still.
-        int repeats = Math.max(0, sent.count("reports") - sent.count("answers") - 255);
-        assertThat(repeats).isLessThan(sent.count("answers") / 20);
-        assertThat(repeats + sent.count("stray reports") + sent.count("greetings and pings"))
-                .isLessThan(sent.count("answers") / 2);
+        assertThat(sent.count("reports")).isLessThanOrEqualTo(sent.count("answers") + 255);
+        assertThat(sent.count("greetings and pings")).isLessThan(sent.count("answers") / 4);
     }
 
     @Test
