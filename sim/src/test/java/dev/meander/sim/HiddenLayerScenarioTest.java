@@ -214,7 +214,7 @@ class HiddenLayerScenarioTest {
     private void readWholeLayer() {
         List<Item> exported = new ArrayList<>();
         try (Pages<List<Item>> export = reader.client.export(List.of("bikes"))) {
-            for (Optional<List<Item>> page; (page = ask(_ -> export.next())).isPresent(); ) {
+            for (var page = ask(_ -> export.next()); page.isPresent(); page = ask(_ -> export.next())) {
                 exported.addAll(page.get());
             }
         }
