@@ -6,7 +6,7 @@
 
 **Cause.** A row was judged by its id and by the sums of the coordinates above it, in any table.
 
-**Fix.** A row that has a layer is an item, as every row of an export is. A stricter pattern for the id would still have refused a petrol station named Total.
+**Fix.** A row that has a layer, under an export's columns, is an item. Our first fix exempted any row with a layer, and a model that tested it got a real total in, with a count in that cell. A stricter pattern for the id would still have refused a petrol station named Total.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A change's struct prints its value in Base64.
 
-**Cost.** None. A transform that builds a new struct undoes it, since that struct is Kafka's own.
+A transform that builds a new struct undoes that, as a model that tested the fix showed. Such settings are refused unless they first cast the value to a text.
+
+**Cost.** One more transform for those. A converter that only the worker's settings name cannot be seen by a connector, so that case is left.
 
 **Test.** `SourceTaskTest.aValueSurvivesTheStringConverter`.

@@ -50,6 +50,9 @@ public final class MeanderSourceTask extends SourceTask {
     private boolean hasOffset;
 
     private volatile boolean heartbeatDropped;
+    private volatile boolean heartbeatUnreported;
+    private volatile @Nullable Thread poller;
+    private boolean transactionEnded;
 
     @Override
     public String version() {
@@ -79,11 +82,13 @@ public final class MeanderSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
-        if (heartbeatDropped) {
+        poller = Thread.currentThread();
+        if (heartbeatDropped || (transactionEnded && heartbeatUnreported)) {
             throw new ConnectException(
                     "a transform has dropped a heartbeat, without which Connect saves no cursor. Give it a"
                             + " predicate that spares the topic " + heartbeatTopic());
         }
+        transactionEnded = false;
         ChangePage page = nextPage();
         cursor = page.cursor();
         List<SourceRecord> records = new ArrayList<>();
@@ -94,6 +99,7 @@ public final class MeanderSourceTask extends SourceTask {
         // Also beside changes, which may all be filtered out.
         if (System.nanoTime() - heartbeatNanos >= 0) {
             heartbeatNanos = System.nanoTime() + HEARTBEAT.toNanos();
+            heartbeatUnreported = true;
             records.add(record(
                     heartbeatTopic(),
                     ChangeStructs.heartbeatKey(slice),
@@ -106,8 +112,22 @@ public final class MeanderSourceTask extends SourceTask {
     /** Connect only logs what this throws. A record that it has not sent has no metadata. */
     @Override
     public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
-        if (metadata == null && record.topic().equals(heartbeatTopic())) {
-            heartbeatDropped = true;
+        if (record.topic().equals(heartbeatTopic())) {
+            heartbeatUnreported = false;
+            if (metadata == null) {
+                heartbeatDropped = true;
+            }
+        }
+    }
+
+    /**
+     * Only a worker with transactions calls this between two polls on their thread. By then it has reported all records, unless
+     * it has dropped them all.
+     */
+    @Override
+    public void commit() {
+        if (Thread.currentThread().equals(poller)) {
+            transactionEnded = true;
         }
     }
 

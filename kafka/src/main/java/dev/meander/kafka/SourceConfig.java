@@ -1,11 +1,13 @@
 package dev.meander.kafka;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.net.Security;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -27,6 +29,7 @@ final class SourceConfig extends AbstractConfig {
     static final String SLICE = "meander.slice";
 
     private static final String MAX_TASKS = "tasks.max";
+    private static final String CONVERTER = "value.converter";
     private static final String TOLERANCE = "errors.tolerance";
 
     static final ConfigDef DEFINITION = new ConfigDef()
@@ -83,7 +86,21 @@ final class SourceConfig extends AbstractConfig {
         if (getBoolean(SNAPSHOT) && !getString(CURSOR).isEmpty()) {
             conflicts.put(CURSOR, CURSOR + " needs " + SNAPSHOT + "=false");
         }
+        if (losesValue(all)) {
+            conflicts.put(
+                    CONVERTER,
+                    "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string");
+        }
         return conflicts;
+    }
+
+    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. */
+    private static boolean losesValue(Map<String, String> settings) {
+        Collection<String> transforms = Maps.filterKeys(settings, name -> name.startsWith("transforms."))
+                .values();
+        return settings.getOrDefault(CONVERTER, "").contains("StringConverter")
+                && transforms.stream().anyMatch(type -> type.contains("$Value"))
+                && transforms.stream().noneMatch(spec -> spec.contains("value:string"));
     }
 
     /** Connect does not validate again the settings that it has stored. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Struct;
@@ -160,6 +162,29 @@ class SourceTaskTest {
         task.commitRecord(heartbeat, null);
 
         assertThatThrownBy(task::poll).hasMessageContaining("spares the topic bikes.heartbeats");
+    }
+
+    /** A worker with transactions commits on the task's thread, and reports no record of a poll of which it has sent none. */
+    @Test
+    void aHeartbeatThatATransactionEndsWithoutWasDropped() throws Exception {
+        SourceTask sending = start(0, 1);
+        sending.commitRecord(sending.poll().get(0), new RecordMetadata(new TopicPartition("t", 0), 0, 0, 0, 0, 0));
+        sending.commit();
+        poll(sending);
+
+        SourceTask dropping = start(0, 1);
+        poll(dropping);
+        dropping.commit();
+        assertThatThrownBy(dropping::poll).hasMessageContaining("spares the topic bikes.heartbeats");
+    }
+
+    @Test
+    void aTransformedValueMustBeCastForTheStringConverter() {
+        settings.put("value.converter", StringConverter.class.getName());
+        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
+        assertThat(refusals()).singleElement().asString().contains("value:string");
+        settings.put("transforms.cast.spec", "value:string");
+        assertThat(refusals()).isEmpty();
     }
 
     @Test

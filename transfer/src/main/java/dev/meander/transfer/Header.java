@@ -2,6 +2,7 @@ package dev.meander.transfer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.StringReader;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 record Header(char separator, long line, List<String> names, boolean present) {
     static final int MAX_TITLE_ROWS = 50;
 
-    private static final List<String> PLAIN = List.of("layer", "id", "lat", "lon", "value");
+    static final ImmutableList<String> PLAIN = ImmutableList.of("layer", "id", "lat", "lon", "value");
 
     /** A letter before any digit, but neither a hemisphere with its degrees nor anything with a decimal number. */
     private static final Pattern NAME = Pattern.compile("(?!.*\\d[.,]\\d)[^\\p{L}\\p{N}]*+(?![NSEW]\\W*\\d)\\p{L}");

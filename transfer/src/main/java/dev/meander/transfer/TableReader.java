@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -84,7 +85,7 @@ final class TableReader {
                             columns,
                             padded ? cells.stream().map(String::strip).toList() : cells,
                             true);
-                    if (row != null && totals.isTotal(row) && !hasLayer(cells, columns)) {
+                    if (row != null && totals.isTotal(row) && !isExported(cells, columns)) {
                         rows.reject(
                                 line, "this is a row of totals, whose position is the sum of the others; delete it");
                     } else if (row != null) {
@@ -162,10 +163,10 @@ final class TableReader {
         return false;
     }
 
-    /** Every row of an export has one, and a row of totals has none. */
-    private static boolean hasLayer(List<String> cells, Columns columns) {
-        Columns.Place layer = columns.place("layer");
-        return layer != null && !layer.text(cells).isEmpty();
+    /** A row of totals that was added under an export has no layer. */
+    private static boolean isExported(List<String> cells, Columns columns) {
+        return Collections.indexOfSubList(columns.names, Header.PLAIN) == 0
+                && !cells.getFirst().isEmpty();
     }
 
     /** The sums of the coordinates so far. */

@@ -245,6 +245,8 @@ class GuessedPositionsTest {
 
     @Test
     void noRowOfAnExportIsOneOfTotals() {
+        assertThat(read("id,lat,lon,layer\na,1,2,x\nb,3,4,x\nTotal,4,6,2\n").bad)
+                .hasSize(1);
         assertThat(read("layer,id,lat,lon,value\nl,a,1,2,\nl,b,3,4,\nl,Total,4,6,\n")
                         .cleanIds())
                 .hasSize(3);
