@@ -33,3 +33,4 @@ ground's floor is below it, for then a successor would have left a row or a note
 - Its judge excused any item that had been on lost ground at any moment of the risk, wherever its last write had left it.
 
 Both now have a leader that wakes, and a survivor that lags by more than the retention. With the old recovery, 5 of the first 200 seeds fail, of 20 that end in this way (`LaggingSurvivor`).
+With the committed mark and `LeftOutChange` taken out, one run of the check with three such faults found writes that applied twice, and missing items.

@@ -29,6 +29,7 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
@@ -151,6 +152,22 @@ class BarrierScenarioTest {
 
         stage.put(bike(0), LYON);
         assertThatThrownBy(() -> script.end(id)).hasMessageContaining("has lapsed");
+    }
+
+    /** A restarted server may be on a restored disk, so it lets no barrier lapse until it has seen every range serve. */
+    @Test
+    void aBarrierLapsesAfterARestartThoughAnotherRangeIsDown() {
+        arrange();
+        script.begin(30);
+        early.subList(0, 2).forEach(machine -> machine.stop(true));
+        stage.world.runFor(10 * SECONDS);
+        late.getFirst().stop(false);
+        late.getFirst().start();
+        stage.world.runFor(10 * SECONDS);
+        stage.lead(bike(0).stored().homeKey(), late.getFirst());
+        stage.world.runFor(60 * SECONDS);
+
+        KnownIssue.shows("writes are paused", () -> stage.put(bike(0), LYON));
     }
 
     @Test

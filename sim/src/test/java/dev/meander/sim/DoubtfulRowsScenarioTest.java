@@ -16,6 +16,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,35 @@ class DoubtfulRowsScenarioTest {
         assertThat(operator.unsureRows).isEmpty();
         assertThat(findings.unsure().count()).isZero();
         assertThat(findings.unsureFiles()).isEmpty();
+    }
+
+    @Test
+    void aRunOutlastsASlowLender() {
+        deleteAfterASnapshot();
+        best.drive.damage(Span.GROUND);
+        stage.cluster.machines.forEach(Machine::start);
+        Operator.Run run = operator.begin(true);
+        stage.cluster.network.tap((_, _, message) -> {
+            if (message.getRecovery().hasRevive()) {
+                lagging.drive.readNanos = message.getRecovery().getRevive().getStageOnly() ? 35 * SECONDS : 0;
+            }
+        });
+
+        KnownIssue.shows("cannot read the disk of n2", run::await);
+    }
+
+    @Test
+    void aRunOutlastsARestartDuringTheFounding() {
+        deleteAfterASnapshot();
+        stage.cluster.machines.forEach(Machine::start);
+        Operator.Run run = operator.begin(true);
+        stage.cluster.await("the founding", 120, () -> run.hasSaid("Founding"));
+        best.stop(false);
+        best.start();
+
+        KnownIssue.shows("it has restarted", run::await);
+        operator.recover();
+        assertThat(served()).containsExactly("b1");
     }
 
     /** Ends with the lagging disk set back to that snapshot, and the delete's note forgotten. */

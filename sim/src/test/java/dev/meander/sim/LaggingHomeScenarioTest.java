@@ -129,7 +129,7 @@ class LaggingHomeScenarioTest {
         stage.world.runFor(40 * SECONDS);
         boolean[] committed = {false};
         lost = message -> committed[0] |= message.getStep().getStepsCount() > 0;
-        CompletableFuture<?> put = stage.client.client.write(put(1, "saved").ttl(Duration.ofSeconds(600)));
+        CompletableFuture<?> put = stage.client.client.write(put(1, "saved").ttl(Duration.ofMinutes(10)));
         stage.world.runUntil(() -> committed[0], SECONDS);
         survivor.stop(false);
         lost = _ -> false;

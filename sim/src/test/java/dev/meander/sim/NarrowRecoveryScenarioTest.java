@@ -320,10 +320,13 @@ class NarrowRecoveryScenarioTest {
         first.interrupt();
         lost = _ -> false;
 
-        new Operator(stage.cluster).recover();
+        mostHomesHeld = 0;
+        operator.recover();
 
         assertThat(everything()).hasSize(BIKES - 1);
         assertAgreement();
+        KnownIssue.shows(
+                "homes held", () -> assertThat(mostHomesHeld).as("homes held").isEqualTo(1));
     }
 
     private void arrange(long seed, Key ofDoomed) {

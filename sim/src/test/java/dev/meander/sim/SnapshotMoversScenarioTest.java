@@ -209,7 +209,7 @@ class SnapshotMoversScenarioTest {
         delete(bike(0));
         stage.world.runFor(secondsLater * SECONDS);
         restore();
-        new Operator(stage.cluster).recover();
+        assertThat(new Operator(stage.cluster).recover().unsure().count()).isZero();
         assertThat(everything()).hasSize(BIKES - 1).doesNotContainKey(bike(0));
     }
 

@@ -1,5 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
+import dev.meander.wire.Cut;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
@@ -43,14 +44,17 @@ final class RangeMetas {
     boolean isDropUnderWay() {
         return in(Span.HOMES).stream()
                 .flatMap(home -> home.getMeta().getCutsList().stream())
-                .anyMatch(cut -> cut.getCleared() == 0);
+                .anyMatch(RangeMetas::isUnderWay);
     }
 
     /** Whether the item's home has closed its layer, and not yet cleared it. */
     boolean isBeingDropped(ItemName name) {
         return at(name.homeKey()).getMeta().getCutsList().stream()
-                .anyMatch(
-                        cut -> cut.getCleared() == 0 && cut.getDrop().getLayer().equals(name.layer()));
+                .anyMatch(cut -> isUnderWay(cut) && cut.getDrop().getLayer().equals(name.layer()));
+    }
+
+    private static boolean isUnderWay(Cut cut) {
+        return cut.getCleared() == 0;
     }
 
     static boolean isRevived(RecoveryReply range) {

@@ -28,6 +28,8 @@ public interface UnsureFile {
     Removed remove(Map<ItemName, Long> versions);
 
     /**
+     * What has been taken out.
+     *
      * @param items those that had a row, and have none now
      * @param file as {@link #append} has named it, if it is gone
      */
