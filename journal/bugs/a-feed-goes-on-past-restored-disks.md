@@ -37,7 +37,7 @@ Barriers still need no control range, and a cluster that has had none never asks
 
 A page of a feed's snapshot leaves out items that have changed. So it now reads the history even when it has no rows, and is read again if the timeline changed meanwhile.
 
-Copies that were taken without a barrier get no such promise. Nor does one round whose requests are in flight from before all servers stop until after the restored barrier ends, which their timeout of seconds rules out in practice.
+Copies that were taken without a barrier [need another rule](a-feed-went-past-a-restore-without-a-barrier.md). This one does not cover one round whose requests are in flight from before all servers stop until after the restored barrier ends, which their timeout of seconds rules out in practice.
 
 ## Test
 

@@ -37,8 +37,9 @@ final class ChangesCommand extends FollowCommand {
         String cursor = out.cursor();
         Feed feed = feed().slice(slice).waitUpTo(follow ? WAIT : Duration.ZERO);
         try (MeanderClient client = cluster.connect()) {
-            ChangePage page =
-                    client.changes(cursor != null ? feed.after(cursor) : snapshot ? feed.beforeSnapshot() : feed);
+            ChangePage page = cursor != null
+                    ? next(client, feed.after(cursor))
+                    : client.changes(snapshot ? feed.beforeSnapshot() : feed);
             for (print(page, out); follow || page.more(); print(page, out)) {
                 page = next(client, feed.after(page.cursor()));
             }

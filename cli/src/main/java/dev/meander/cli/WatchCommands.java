@@ -12,7 +12,6 @@ import dev.meander.gateway.json.GeoJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,13 +42,13 @@ final class WatchCommands {
             }
             Watch watch = watch();
             try (MeanderClient client = cluster.connect()) {
-                for (String given = out.cursor(); ; ) {
+                while (true) {
                     String cursor = out.cursor();
                     try {
                         client.watch(cursor == null ? watch : watch.after(cursor), page -> print(watch, page, out));
                         return;
                     } catch (MeanderException e) {
-                        if (Objects.equals(out.cursor(), given)) {
+                        if (out.cursor() == null) {
                             throw e;
                         }
                         waitOut(e);

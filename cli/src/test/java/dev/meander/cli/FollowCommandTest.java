@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Commands with a cursor file that are stopped in the middle of a page, which is larger than their pipe. */
+/** Commands with a cursor file that are stopped and started again. A page is larger than their pipe. */
 class FollowCommandTest {
     private static final int ITEMS = 1000;
     private static final String WATCH = "watch --circle 1 2 1km --limit 0";
@@ -67,6 +67,36 @@ class FollowCommandTest {
                 .contains("\"leave\"");
     }
 
+    @Test
+    void commandsThatResumeInAnOutageWaitForItsEnd() throws Exception {
+        List<List<String>> commands = List.of(onNewLayer(WATCH, "w"), onNewLayer("changes", "c"));
+        commands.forEach(command -> Run.meander(command.toArray()).ok());
+        commands.getLast().add("--follow");
+        List.of("w", "c")
+                .forEach(layer ->
+                        Run.on(cluster.dir(), "delete", "--layer", layer, 0).ok());
+        List<Process> processes = new ArrayList<>();
+        try {
+            cluster.kill();
+            try {
+                for (List<String> command : commands) {
+                    command.add("--timeout=1");
+                    processes.add(inJava(command).redirectErrorStream(true).start());
+                }
+                assertThat(processes).allMatch(process -> prints(process, "Waiting"));
+            } finally {
+                cluster.start();
+            }
+            assertThat(processes).allMatch(process -> prints(process, "\"op\":\"delete\""));
+        } finally {
+            processes.forEach(Process::destroyForcibly);
+        }
+    }
+
+    private static boolean prints(Process process, String text) {
+        return process.inputReader().lines().anyMatch(line -> line.contains(text));
+    }
+
     private static List<String> onNewLayer(String words, String layer) throws IOException {
         Stream<String> rows = IntStream.range(0, ITEMS).mapToObj(i -> layer + "," + i + ",1,2," + "v".repeat(400));
         Path file = Files.write(
@@ -79,8 +109,7 @@ class FollowCommandTest {
         return command;
     }
 
-    /** Gives all that it has printed. */
-    private static List<String> stopAfterALine(List<String> command, Consumer<ProcessHandle> signal) throws Exception {
+    private static ProcessBuilder inJava(List<String> command) {
         List<String> java = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xmx128m",
@@ -88,9 +117,13 @@ class FollowCommandTest {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
         java.addAll(command);
-        Process process = new ProcessBuilder(java)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        return new ProcessBuilder(java);
+    }
+
+    /** Gives all that it has printed. */
+    private static List<String> stopAfterALine(List<String> command, Consumer<ProcessHandle> signal) throws Exception {
+        Process process =
+                inJava(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
         try (BufferedReader out = process.inputReader()) {
             List<String> lines = new ArrayList<>(List.of(out.readLine()));
             signal.accept(process.toHandle());

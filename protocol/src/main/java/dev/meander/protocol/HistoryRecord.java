@@ -32,7 +32,7 @@ public final class HistoryRecord {
         DELETE,
         /** Has the old row. */
         EXPIRE,
-        /** The layer's items in a span are gone, up to the version. */
+        /** The layer's items in a span are gone, up to the version. A byte in the place of a row says that there were none. */
         DROP,
         /** The history of a span and of some layers does not lead from before this time to after it. */
         BREAK,
@@ -92,9 +92,17 @@ public final class HistoryRecord {
         return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, 0, name.bytes(), withoutValue(row));
     }
 
-    public static HistoryRecord drop(long time, Span span, String layer, long cut) {
+    public static HistoryRecord drop(long time, Span span, String layer, long cut, boolean foundItems) {
         Key end = span.end();
-        return of(Kind.DROP, time, cut, span.start(), end.cell(), end.hash(), LayerNames.prefix(layer), NO_ROW);
+        return of(
+                Kind.DROP,
+                time,
+                cut,
+                span.start(),
+                end.cell(),
+                end.hash(),
+                LayerNames.prefix(layer),
+                new byte[foundItems ? 0 : 1]);
     }
 
     public static HistoryRecord breakOf(long time, Span span, long layerBits) {
@@ -170,6 +178,11 @@ public final class HistoryRecord {
 
     public Span span() {
         return new Span(key(), new Key(number(DETAILS_AT), number(DETAILS_AT + Long.BYTES)));
+    }
+
+    /** Of a drop: whether its span had any. */
+    public boolean foundItems() {
+        return row().length == 0;
     }
 
     /** Of a put: the cell that has its {@link Kind#DEPART}, or {@link #NO_ORIGIN}. */

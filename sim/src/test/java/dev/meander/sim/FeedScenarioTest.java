@@ -31,6 +31,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
@@ -76,6 +77,25 @@ class FeedScenarioTest {
                 .map(ItemChange::op)
                 .containsExactly(Op.PUT, Op.PUT, Op.DELETE, Op.PUT, Op.EXPIRE, Op.PUT, Op.PUT, Op.DROP, Op.PUT);
         stage.finish();
+    }
+
+    @Test
+    void anAreaGetsTheDropOfAnItemThatHasMovedToAnotherRange() {
+        Stage stage = twoCities(27, 3, NO_MERGES);
+        Feed paris = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 10);
+        String cursor = call(stage, BIKES).cursor();
+        bounce(stage, 1);
+        for (int i = 0; i < 2; i++) {
+            stage.client.drop(List.of(bike(0)), () -> {});
+            stage.cluster.await("the drop", 10, () -> stage.client.running() == 0);
+        }
+
+        assertThat(call(stage, paris.after(cursor)).changes())
+                .map(ItemChange::op)
+                .containsExactly(Op.PUT, Op.DROP, Op.DROP);
+        assertThat(call(stage, BIKES.after(cursor)).changes())
+                .map(ItemChange::op)
+                .containsExactly(Op.PUT, Op.PUT, Op.DROP);
     }
 
     @Test
@@ -358,6 +378,36 @@ class FeedScenarioTest {
         assertThat(absent.catchUp()).hasMessageContaining("no server has the history");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onePastTheCapWaitsOnlyForAServerThatWasUpAtItsTime(boolean wasUp) {
+        Stage stage = new Stage(28, 3, Map.of("history.mb", "1"));
+        Follower early = follow(stage, false);
+        stage.put(bike(0), PARIS);
+        stage.cluster.machines.getLast().stop(false);
+        stage.world.runFor(8 * SECONDS);
+        Follower late = follow(stage, false);
+        fillHistory(stage);
+
+        assertThat((wasUp ? early : late).catchUp())
+                .hasMessageContaining(wasUp ? "may be on n3" : "no server has the history");
+    }
+
+    @Test
+    void aPageEndsBeforeItsDecodedItemsTakeTooMuchMemory() {
+        Stage stage = new Stage(29, 3, Map.of());
+        Feed lagging = BIKES.after(call(stage, BIKES).cursor());
+        stage.populate(1500);
+        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(1 << 20));
+
+        CompletableFuture<ChangePage> page = small.client.changes(lagging);
+        stage.cluster.await("a page", 30, page::isDone);
+
+        assertThat(page.join().changes().size()).isLessThan(1000);
+        assertThat(call(stage, BIKES.after(page.join().cursor())).changes())
+                .hasSize(1500 - page.join().changes().size());
+    }
+
     @Test
     void aRangeWithoutAMajorityFailsTheFeedButNotOneOfOtherGround() {
         Stage stage = twoCities(6, 9, Map.of("merge.after-ms", "3600000", "repair.after-ms", "3600000"));
@@ -418,12 +468,14 @@ class FeedScenarioTest {
 
     @Test
     void aRecoveryOfRestoredDisksEndsALaterCursor() {
-        assertThat(followPastARestore(20 * SECONDS).catchUp()).hasMessageContaining("recovered since");
+        assertThat(followPastARestore(4, 20 * SECONDS).catchUp()).hasMessageContaining("recovered since");
     }
 
-    @Test
-    void soDoRestoredDisksThatNeedNoRecovery() {
-        assertThat(followPastARestore(0).catchUp()).hasMessageContaining("restored");
+    /** Before version 4, only their timelines tell. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void soDoRestoredDisksThatNeedNoRecovery(int version) {
+        assertThat(followPastARestore(version, 0).catchUp()).hasMessageContaining("restored");
     }
 
     @ParameterizedTest
@@ -442,8 +494,9 @@ class FeedScenarioTest {
         assertThat(follower.catchUp()).hasMessageContaining("restored");
     }
 
-    @Test
-    void andACursorFromWithinTheBarrierThatIsAheadOfTheRestoredClocks() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200 * SECONDS})
+    void andACursorFromWithinTheBarrierThatIsAheadOfTheRestoredClocks(long absentNanos) {
         Stage stage = new Stage(1, 3, Map.of());
         Follower follower = follow(stage, false);
         new BarrierCommands(stage.cluster).begin(200);
@@ -455,6 +508,7 @@ class FeedScenarioTest {
 
         restore(stage, copies);
         stage.put(bike(0), PARIS);
+        stage.world.runFor(absentNanos);
 
         assertThat(follower.catchUp()).hasMessageContaining("restored");
     }
@@ -462,12 +516,7 @@ class FeedScenarioTest {
     @Test
     void andAWatchWhetherItIsReadingOrResumes() {
         Stage stage = new Stage(1, 3, Map.of());
-        Read.Question all =
-                new Read.Question(Read.Kind.SEARCH, Area.EVERYWHERE, List.of("bikes"), null, 0, false, true);
-        List<Watcher> watchers = Stream.generate(() -> new Watcher(
-                        stage.world, stage.cluster.history, List.of(stage.client), new Watching.Terms(all, List.of())))
-                .limit(3)
-                .toList();
+        List<Watcher> watchers = Stream.generate(() -> watchAll(stage)).limit(3).toList();
         watchers.forEach(watcher -> watcher.follow(true, 0));
         stage.world.runFor(SECONDS);
         Map<Machine, DiskImage> copies = copyDisks(stage, 0, () -> {});
@@ -481,6 +530,55 @@ class FeedScenarioTest {
 
         assertThat(watchers.getFirst().catchUp()).hasMessageContaining("restored");
         assertThat(watchers).allMatch(Watcher::hasExpired);
+    }
+
+    /** The cursor is behind the restored clocks, unless it has seen them leap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap) {
+        Stage stage = twoCities(25, 3, Map.of());
+        Follower early = follow(stage, false);
+        Follower late = follow(stage, false);
+        Watcher watcher = watchAll(stage);
+        bounce(stage, 1);
+        assertThat(early.catchUp()).isNull();
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        if (leap) {
+            restartAll(stage);
+            stage.world.runFor(100 * SECONDS);
+        }
+        watcher.follow(true, 0);
+        stage.world.runFor(SECONDS);
+        stage.put(bike(1), PARIS);
+        assertThat(late.catchUp()).isNull();
+        stage.world.runFor(100 * MILLIS);
+
+        restore(stage, copies);
+        bounce(stage, 1);
+
+        assertThat(late.catchUp()).hasMessageContaining("restored");
+        assertThat(watcher.catchUp()).hasMessageContaining("restored");
+        assertThat(early.catchUp()).isNull();
+        assertThat(early.given().changes).hasSize(4);
+    }
+
+    @Test
+    void evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges() {
+        Stage stage = new Stage(26, 3, Map.of());
+        Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        restartAll(stage);
+        stage.world.runFor(30 * SECONDS);
+        stage.put(bike(1), PARIS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+        for (int i = 0; i < 2; i++) {
+            stage.put(bike(0), PARIS);
+            stage.world.runFor(100 * SECONDS);
+        }
+
+        KnownIssue.shows("not to be null", () -> assertThat(follower.catchUp()).hasMessageContaining("restored"));
     }
 
     @Test
@@ -606,8 +704,8 @@ class FeedScenarioTest {
     }
 
     /** It has been given a put that the restore has undone. The disks were copied so far apart. */
-    private static Follower followPastARestore(long apartNanos) {
-        Stage stage = new Stage(1, 3, Map.of());
+    private static Follower followPastARestore(int version, long apartNanos) {
+        Stage stage = Stage.atVersion(version, 1, 3, Map.of());
         Follower follower = follow(stage, false);
         Map<Machine, DiskImage> copies = copyDisks(stage, apartNanos, () -> {});
         stage.put(bike(0), PARIS);
@@ -706,6 +804,13 @@ class FeedScenarioTest {
         Follower follower = new Follower(stage.world, stage.cluster.history, List.of(stage.client), terms);
         assertThat(follower.catchUp()).isNull();
         return follower;
+    }
+
+    private static Watcher watchAll(Stage stage) {
+        Read.Question all =
+                new Read.Question(Read.Kind.SEARCH, Area.EVERYWHERE, List.of("bikes"), null, 0, false, true);
+        return new Watcher(
+                stage.world, stage.cluster.history, List.of(stage.client), new Watching.Terms(all, List.of()));
     }
 
     private static ChangePage call(Stage stage, Feed feed) {

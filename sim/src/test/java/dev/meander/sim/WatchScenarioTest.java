@@ -16,6 +16,7 @@ import dev.meander.client.Watch;
 import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
@@ -30,6 +31,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,10 +113,18 @@ class WatchScenarioTest {
                 stage.world.after(1 + number * 4L * MILLIS, () -> stage.client.write(List.of(move), _ -> {}));
             }
             stage.world.runFor(i * 7L * MILLIS);
+            // For a while, no move ends.
+            stage.cluster.network.setCensor(
+                    message -> message.getStep().getStepsList().stream().allMatch(step -> step.getArrive())
+                            ? message
+                            : Message.getDefaultInstance());
+            stage.world.after(200 * MILLIS, () -> stage.cluster.network.setCensor(message -> message));
+            stage.world.runFor(50 * MILLIS);
             Watcher second = watch(stage, stage.client, docks);
             assertThat(calls.getLast().catchUp()).isNull();
             calls.add(second);
             stage.world.runFor(SECONDS);
+            stage.cluster.await("the moves", 10, () -> stage.client.running() == 0);
         }
 
         assertThat(calls.getLast().catchUp()).isNull();
@@ -232,6 +242,65 @@ class WatchScenarioTest {
         stage.put(bike(0), SYDNEY);
         assertThat(sydney.catchUp()).isNull();
         assertThat(told(sydney)).isEqualTo("enter");
+    }
+
+    @Test
+    void aRangeThatHangsHoldsUpOnlyTheWatchesOfItsGround() {
+        Stage stage = threeRanges(15, 9);
+        stage.place(Stage.key(bike(0), PARIS), stage.cluster.machines.subList(0, 3));
+        stage.place(Stage.key(bike(0), SYDNEY), stage.cluster.machines.subList(6, 9));
+        Watcher paris = live(stage, new Area.Circle(PARIS, 10));
+        Watcher other = live(stage, AROUND_SYDNEY);
+        stage.cluster.await("both", 5, () -> paris.given.hasBeenReady() && other.given.hasBeenReady());
+        stage.world.runFor(1200 * MILLIS);
+
+        Key sydney = Stage.key(bike(0), SYDNEY);
+        stage.cluster.network.setCensor(message -> message.getHistory().getSpansList().stream()
+                        .anyMatch(span -> Wire.span(span).contains(sydney))
+                ? Message.getDefaultInstance()
+                : message);
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(2 * SECONDS);
+
+        assertThat(told(paris)).isEqualTo("enter");
+    }
+
+    @Test
+    void aLargeItemMayEnterManyFencesAtOnce() {
+        Stage stage = new Stage(16, 3, Map.of());
+        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(1 << 20));
+        Watcher watcher = watch(
+                stage, small, fences(Collections.nCopies(100, AROUND_PARIS).toArray(Area[]::new)));
+
+        stage.client.writeNow(new Edit(bike(0), PARIS, 50_000, Change.Condition.NONE));
+
+        assertThat(watcher.catchUp()).isNull();
+        assertThat(watcher.given.events).hasSize(100);
+    }
+
+    @Test
+    void manyChangesUnderManyWatchesAreJudgedInTurns() {
+        Stage stage = new Stage(17, 3, Map.of());
+        Search search = Search.circle(PARIS.lat(), PARIS.lon(), 5).layers("bikes");
+        Pages<WatchPage> pages = stage.client.client.watch(Watch.of(search));
+        next(stage, pages);
+        IntStream.range(0, 2000)
+                .forEach(rider -> next(stage, stage.client.client.watch(Watch.of(search.where("rider=" + rider)))));
+
+        // So that one round has them all.
+        stage.cluster.network.lag(stage.client.computer, 50 * MILLIS);
+        stage.client.write(
+                IntStream.range(0, 400)
+                        .mapToObj(number -> Edit.put(bike(number), PARIS))
+                        .toList(),
+                _ -> {});
+
+        List<WatchEvent> events = new ArrayList<>(next(stage, pages).events());
+        assertThat(events.size()).isLessThan(200);
+        while (events.size() < 400) {
+            events.addAll(next(stage, pages).events());
+        }
+        assertThat(events).map(WatchEvent::id).hasSize(400).doesNotHaveDuplicates();
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.SpanSums;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -42,17 +43,20 @@ final class Extent {
     private final HistoryRequest request;
     private final long layers;
     private final Set<RangeHint> hints = new LinkedHashSet<>();
+    private final long arrivedNanos;
     private boolean early;
+    private boolean undone;
 
     /** Of the span that is being looked at. */
     private int index;
 
-    Extent(Services services, Replicas replicas, HistoryRequest request) {
+    Extent(Services services, Replicas replicas, HistoryRequest request, long arrivedNanos) {
+        this.arrivedNanos = arrivedNanos;
         this.services = services;
         this.replicas = replicas;
         this.request = request;
         this.layers = HistoryRecord.layerBits(request.getLayersList());
-        reply.setThrough(request.getUntil());
+        reply.setThrough(request.getUntil()).setWasSilent(request.getLastRecord() != 0);
         if (isFirst()) {
             // Not the last record's time: a merge may since have brought keys that were not being recorded.
             reply.setNewest(services.calls().causalClock().now());
@@ -64,6 +68,9 @@ final class Extent {
             } else {
                 addLed(span);
             }
+        }
+        if (services.version().current() < Protocol.SINCE_0_6) {
+            reply.clearLastRecord();
         }
         if (request.getSumSeed() == 0) {
             reply.addAllHints(hints);
@@ -77,6 +84,11 @@ final class Extent {
     /** Whether it leaves out a range that is led here, and should be able to answer in a moment. */
     boolean isEarly() {
         return early;
+    }
+
+    /** Whether the request's time has not come yet. Only a restore takes the clock back past a time that was closed. */
+    boolean isUndone() {
+        return undone;
     }
 
     private long sumOf(List<Span> spans) {
@@ -104,6 +116,10 @@ final class Extent {
                 addClosed(replica, part, closed);
             } else {
                 early |= leader != null;
+                // A leader that has been paused may be behind too, until it has heard a quorum.
+                undone |= closed != 0
+                        && request.getAfter() > services.calls().causalClock().now()
+                        && replica.ensureLeaseAfter(arrivedNanos, () -> {});
                 miss(part);
                 hints.add(replica.hint());
                 Failure cause = leader == null ? replica.notLeader() : leader.obstacle();
@@ -136,6 +152,10 @@ final class Extent {
         long last = replica.state().history().lastTime();
         reply.setThrough(Math.min(reply.getThrough(), closed))
                 .setNewest(Math.max(reply.getNewest(), last))
+                .setLastRecord(Math.max(reply.getLastRecord(), last))
+                .setWasSilent(reply.getWasSilent()
+                        && request.getLastRecord() <= closed
+                        && replica.state().history().wasSilentAt(request.getLastRecord()))
                 .setEpoch(Math.max(
                         reply.getEpoch(), Ids.epochOf(replica.descriptor().getGeneration())));
         reached.setBarrierStage(Math.max(reached.getBarrierStage(), Barriers.stageOf(replica.descriptor())))
@@ -160,7 +180,13 @@ final class Extent {
     private void lack(Replica replica, Span span, long until, List<Long> earlier) {
         HistoryReply.Miss.Builder miss =
                 miss(span).setLacking(true).setHasFrom(until).addAllHolders(earlier);
-        Wire.replicas(replica.descriptor().getMembers()).forEach(member -> miss.addHolders(Ids.nodeOf(member)));
+        Wire.replicas(replica.descriptor().getMembers()).forEach(member -> {
+            long node = Ids.nodeOf(member);
+            miss.addHolders(node);
+            if (request.getAfter() < miss.getTrimmed() && replicas.ceilings.isAbsentSince(node, request.getAfter())) {
+                miss.addAbsent(node);
+            }
+        });
     }
 
     private void addPast(Span span) {

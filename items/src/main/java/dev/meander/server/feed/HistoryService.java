@@ -133,7 +133,11 @@ public final class HistoryService {
                 end(Wire.failed(Failure.Code.OVERLOADED, "the client is not reading its answers"));
                 return;
             }
-            Extent extent = new Extent(services, replicas, request);
+            Extent extent = new Extent(services, replicas, request, caller.arrivedNanos());
+            if (extent.isUndone()) {
+                endAsUndone();
+                return;
+            }
             long waited = services.loop().nanos() - caller.arrivedNanos();
             if (extent.isEarly() && waited < PATIENCE_NANOS) {
                 long ahead =
@@ -175,9 +179,12 @@ public final class HistoryService {
             } else if (timelines.known().has(request.getTimeline())) {
                 awaitTurn();
             } else {
-                end(Message.newBuilder()
-                        .setHistoryReply(HistoryReply.newBuilder().setUndone(true)));
+                endAsUndone();
             }
+        }
+
+        private void endAsUndone() {
+            end(Message.newBuilder().setHistoryReply(HistoryReply.newBuilder().setUndone(true)));
         }
 
         private void scanned() {

@@ -41,6 +41,12 @@ final class ErasedDrops {
         }
     }
 
+    /** False only if this drop is new here. */
+    boolean mayHave(DropStep step) {
+        Drop cut = step.getDrop().toBuilder().setStamp(step.getVersion()).build();
+        return step.getVersion() <= others || latest.stream().anyMatch(each -> reaches(each.getDrop(), cut));
+    }
+
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return meta.addAllErased(latest).setErasedDrop(others).setErasedDropWhenLost(othersWhenLost);
     }

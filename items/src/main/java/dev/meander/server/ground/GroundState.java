@@ -380,6 +380,7 @@ public final class GroundState implements RangeState {
         history.begin(command.getHistory(), span);
         if (command.hasDrop()) {
             DropStep step = command.getDrop();
+            boolean repeated = erased.mayHave(step);
             erased.add(step);
             LayerErasure erasure = new LayerErasure(step);
             if (step.getDrop().getLayer().equals(LayerNames.RESTORE)) {
@@ -387,10 +388,7 @@ public final class GroundState implements RangeState {
             }
             long before = index().count();
             DropStepReply reply = erase(erasure, changes);
-            // So a step that comes again, after the layer has new items, leaves no record.
-            if (index().count() < before) {
-                history.dropped(step, span);
-            }
+            history.dropped(step, span, index().count() < before, repeated);
             return reply;
         }
         StepReply.Builder reply = StepReply.newBuilder();

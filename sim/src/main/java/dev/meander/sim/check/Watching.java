@@ -43,7 +43,7 @@ public final class Watching {
         this.terms = terms;
     }
 
-    /** @param resumed whether its call had a cursor */
+    /** Its call is resumed if it had a cursor. */
     public void add(WatchEvent event, boolean resumed) {
         Name name = new Name(event.layer(), event.id());
         if (event.type() != WatchEvent.Type.LEAVE) {

@@ -86,11 +86,12 @@ final class Audience {
         return ground;
     }
 
-    /** Puts the record of an item in the inbox of each watch that is due to get it, and adds those to the set. */
-    void deal(HistoryRecord record, long nowMillis, Set<Subscription> receivers) {
+    /** Puts the record of an item in the inbox of each watch that is due to get it, and adds those to the set. Returns how many. */
+    int deal(HistoryRecord record, long nowMillis, Set<Subscription> receivers) {
         Key key = record.key();
         long leaf = Cells.leaf(key.cell()).id();
         SharedRecord shared = null;
+        int dealt = 0;
         for (long left = levels; left != 0; left &= left - 1) {
             for (Subscription member : byCell.get(Cells.parent(leaf, Long.lowestOneBit(left)))) {
                 if (record.time() > member.time() && member.covering.contains(key)) {
@@ -99,9 +100,11 @@ final class Audience {
                         receivers.add(member);
                     }
                     member.inbox.add(shared);
+                    dealt++;
                 }
             }
         }
+        return dealt;
     }
 
     private static boolean isInOneRange(Span span, ClusterMap map) {

@@ -90,7 +90,10 @@ final class FeedCursor {
         if (given.getSlice() != 0 && given.getSlice() != wanted.getSlice()) {
             throw Checks.invalid("the cursor is of another slice");
         }
-        return given.toBuilder().setArea(wanted.getArea()).setSlice(wanted.getSlice());
+        return given.toBuilder()
+                .setLastRecord(given.getArea() == wanted.getArea() ? given.getLastRecord() : 0)
+                .setArea(wanted.getArea())
+                .setSlice(wanted.getSlice());
     }
 
     static MeanderException expired(String cause) {

@@ -18,12 +18,22 @@ import org.jspecify.annotations.Nullable;
  * @param named the nodes that may have it
  * @param lacking those that never will
  * @param asked those that have not given it in this turn
+ * @param absent those that have been down since before that time
  * @param outdated whether that time is past the retention. Nobody then waits for one that is down.
  */
-record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, ImmutableSet<Long> asked, boolean outdated) {
+record FormerHolders(
+        ImmutableSet<Long> named,
+        ImmutableSet<Long> lacking,
+        ImmutableSet<Long> asked,
+        ImmutableSet<Long> absent,
+        boolean outdated) {
     static FormerHolders of(HistoryReply.Miss miss) {
         return new FormerHolders(
-                ImmutableSet.copyOf(miss.getHoldersList()), ImmutableSet.of(), ImmutableSet.of(), miss.getOutdated());
+                ImmutableSet.copyOf(miss.getHoldersList()),
+                ImmutableSet.of(),
+                ImmutableSet.of(),
+                ImmutableSet.copyOf(miss.getAbsentList()),
+                miss.getOutdated());
     }
 
     /** Null when all have been asked, or are down. */
@@ -44,15 +54,16 @@ record FormerHolders(ImmutableSet<Long> named, ImmutableSet<Long> lacking, Immut
                 Sets.union(named, ImmutableSet.copyOf(miss.getHoldersList())).immutableCopy(),
                 miss.getLacking() ? Sets.union(lacking, node).immutableCopy() : lacking,
                 Sets.union(asked, node).immutableCopy(),
+                absent,
                 outdated || miss.getOutdated());
     }
 
     FormerHolders again() {
-        return new FormerHolders(named, lacking, lacking, outdated);
+        return new FormerHolders(named, lacking, lacking, absent, outdated);
     }
 
     boolean areExhausted(ClusterMap map) {
-        return left(map).noneMatch(node -> !outdated || asked.contains(node));
+        return left(map).noneMatch(node -> !(outdated || absent.contains(node)) || asked.contains(node));
     }
 
     String names(ClusterMap map) {

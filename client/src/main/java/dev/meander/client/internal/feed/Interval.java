@@ -39,6 +39,9 @@ final class Interval {
     boolean full;
 
     private boolean keepsBreaks;
+    private boolean ofAllGround;
+    private boolean wasSilent = true;
+    private long lastRecord;
     private final Scope scope;
     private final HistoryRequest question;
     private final FeedPosition.Builder position;
@@ -58,6 +61,17 @@ final class Interval {
         return this;
     }
 
+    /** For a round of all the position's ground, where some range must have had its last record. That is then kept up to date. */
+    @CanIgnoreReturnValue
+    Interval ofAllGround() {
+        ofAllGround = true;
+        return this;
+    }
+
+    private static MeanderException undone() {
+        return FeedCursor.expired("the cluster has been restored or recovered since");
+    }
+
     static MeanderException gap() {
         return FeedCursor.expired(
                 "the history has a gap since, as from a recovery, or a time in which no feed read it");
@@ -73,6 +87,7 @@ final class Interval {
         int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
         return question.toBuilder()
                 .setTimeline(position.getTimeline())
+                .setLastRecord(ofAllGround ? position.getLastRecord() : 0)
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))
                 .setPageBytes(Math.min(pageBytes(scope.options), share));
@@ -81,7 +96,7 @@ final class Interval {
     /** May fail the call. */
     void add(HistoryReply reply) {
         if (reply.getUndone()) {
-            scope.fail(FeedCursor.expired("the cluster has been restored or recovered since"));
+            scope.fail(undone());
         } else if (reply.getEpoch() > position.getEpoch()) {
             scope.fail(FeedCursor.expired("a range has been recovered since"));
         }
@@ -90,6 +105,8 @@ final class Interval {
         newest = Math.max(newest, reply.getNewest());
         epoch = Math.max(epoch, reply.getEpoch());
         full |= reply.getFull();
+        wasSilent &= reply.getWasSilent();
+        lastRecord = Math.max(lastRecord, reply.getLastRecord());
         scope.hold(reply.getRecords().size());
         records.addAll(HistoryRecord.listOf(reply.getRecords().toByteArray()));
     }
@@ -98,9 +115,12 @@ final class Interval {
     void finish(Consumer<Interval> done) {
         records.removeIf(record -> record.time() > through);
         records.sort(HistoryRecord.ORDER);
-        if (!keepsBreaks && records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
+        if (wasSilent) {
+            scope.fail(undone());
+        } else if (!keepsBreaks && records.stream().anyMatch(record -> record.kind() == HistoryRecord.Kind.BREAK)) {
             scope.fail(gap());
         } else {
+            position.setLastRecord(Math.max(position.getLastRecord(), ofAllGround ? lastRecord : 0));
             done.accept(this);
         }
     }

@@ -12,9 +12,9 @@ import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ final class Outbox {
     private final Scope scope;
     private final PageQueue<WatchPage> pages;
     private final Budget budget;
-    private final Queue<WatchEvent> events = new ArrayDeque<>(0);
+    private final Deque<WatchEvent> events = new ArrayDeque<>(0);
     private long bytes;
     private long lastPageNanos;
 
@@ -99,8 +99,8 @@ final class Outbox {
 
     void add(WatchEvent event) {
         if (!scope.hasEnded()) {
+            count(bytesBeside(events.peekLast(), event));
             events.add(event);
-            count(bytesOf(event.item()));
             budget.check(scope.cluster.loop, scope.options);
         }
     }
@@ -127,9 +127,11 @@ final class Outbox {
             return;
         }
         List<WatchEvent> page = new ArrayList<>();
-        for (long rest = Math.max(0, bytes - PAGE_BYTES); bytes > rest; ) {
-            count(-bytesOf(events.element().item()));
-            page.add(events.remove());
+        for (long size = 0; size < PAGE_BYTES && !events.isEmpty(); ) {
+            WatchEvent event = events.remove();
+            count(-bytesBeside(events.peek(), event));
+            size += bytesOf(event.item());
+            page.add(event);
         }
         give(page, page.get(page.size() - 1).cursor());
     }
@@ -139,6 +141,12 @@ final class Outbox {
         if (isEmpty() && pages.isAwaited()) {
             give(List.of(), cursor.get());
         }
+    }
+
+    /** The enters of one put share their item, however many fences it is in. */
+    @SuppressWarnings("ReferenceEquality")
+    private static long bytesBeside(@Nullable WatchEvent neighbour, WatchEvent event) {
+        return bytesOf(neighbour != null && neighbour.item() == event.item() ? null : event.item());
     }
 
     private void give(List<WatchEvent> page, String cursor) {

@@ -26,12 +26,13 @@ final class PageBuilder {
     private final FeedSpec feed;
     private final FeedPosition.Builder position;
     private final int limit;
-    private final long maxBytes;
+    private final long maxHeapBytes;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
     private final List<String> cursors = new ArrayList<>();
     private FeedPosition marked;
-    private long bytes;
+    private long storedBytes;
+    private long heapBytes;
 
     PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, boolean itemized, Scope scope) {
         this.feed = feed;
@@ -39,7 +40,7 @@ final class PageBuilder {
         this.limit = limit;
         this.itemized = itemized;
         this.marked = position.build();
-        this.maxBytes = Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4);
+        this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;
         this.timeMillis = scope.cluster.peers::timeMillis;
     }
 
@@ -81,12 +82,13 @@ final class PageBuilder {
         if (feed.contains(row)) {
             Item item = StoredRows.item(name, row, timeMillis.getAsLong());
             changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item));
-            bytes += row.length;
+            storedBytes += row.length;
+            heapBytes += Outbox.bytesOf(item);
         }
     }
 
     boolean isFull() {
-        return changes.size() >= limit || bytes > maxBytes;
+        return changes.size() >= limit || storedBytes > MAX_BYTES || heapBytes > maxHeapBytes;
     }
 
     boolean isEmpty() {
@@ -102,7 +104,7 @@ final class PageBuilder {
     }
 
     long bytes() {
-        return bytes;
+        return heapBytes;
     }
 
     List<ItemChange> changes() {
@@ -127,14 +129,16 @@ final class PageBuilder {
         if (feed.contains(record.row())) {
             ItemName name = record.name();
             changes.add(new ItemChange(op, name.layer(), name.id(), record.version(), null));
-            bytes += record.length();
+            storedBytes += record.length();
+            heapBytes += Outbox.bytesOf(null) + record.length();
         }
     }
 
     private void addDrop(HistoryRecord record) {
         long drop = new ItemName(LayerNames.prefix(record.layer())).hash() + record.version();
         List<Long> given = position.getDropsList();
-        if (!itemized && !given.contains(drop)) {
+        // An item that an area has given may be anywhere by now.
+        if (!itemized && (record.foundItems() || feed.area() != null) && !given.contains(drop)) {
             int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
             List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
             position.clearDrops().addAllDrops(recent).addDrops(drop);

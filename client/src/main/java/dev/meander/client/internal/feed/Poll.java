@@ -163,7 +163,7 @@ public final class Poll {
     }
 
     private void round(HistoryRequest.Builder request, Consumer<Interval> then) {
-        Supplier<Interval> interval = () -> new Interval(scope, request.build(), position);
+        Supplier<Interval> interval = () -> new Interval(scope, request.build(), position).ofAllGround();
         Runnable byRoutes = () -> new HistoryRound(scope, feed.covering(), interval.get(), then).resume();
         // A backlog often needs former servers, and its pages are too large to read twice.
         if (feed.area() == null && position.getWindow() == 0) {

@@ -36,6 +36,9 @@ final class SharedReader {
     /** How often the watches that get no records are brought up to date. */
     private static final long SWEEP_NANOS = 500_000_000;
 
+    /** A round ends early once its watches have so many records to judge, so that other readers get their turns. */
+    private static final int MAX_DEALT = 1 << 18;
+
     /** The same for every reader, also where two names share their hash. */
     private static final Comparator<HistoryRecord> ORDER = HistoryRecord.ORDER.thenComparing(HistoryRecord::key);
 
@@ -68,6 +71,9 @@ final class SharedReader {
 
     private long sweptNanos;
     private FeedPosition lineage;
+
+    /** The member that has seen the latest record. If a restore has not undone that, it has undone nothing that they have seen. */
+    private @Nullable Subscription furthest;
 
     /** Every member has been dealt its records up to here. */
     private long time;
@@ -122,6 +128,7 @@ final class SharedReader {
     private void read(long news) {
         wait = null;
         joining.forEach(audience::add);
+        joining.forEach(this::noteProgress);
         busy.addAll(joining);
         joining.clear();
         HistoryRequest request = feed.request(time)
@@ -130,12 +137,12 @@ final class SharedReader {
                 .setUntil(window == 0 ? Long.MAX_VALUE : LongMath.saturatedAdd(time, window))
                 .build();
         Scope scope = scopes.apply(this::failed);
-        FeedPosition.Builder next = lineage.toBuilder();
+        FeedPosition.Builder next = lineage.toBuilder().setLastRecord(furthest == null ? 0 : furthest.lastRecord());
         HistoryRound round = new HistoryRound(
                 scope,
                 audience.ground(cluster.map),
-                new Interval(scope, request, next).keepingBreaks(),
-                result -> scope.end(() -> deal(result, next.build())));
+                new Interval(scope, request, next).keepingBreaks().ofAllGround(),
+                result -> scope.end(() -> deal(result, next.clearLastRecord().build())));
         watchForStall(scope, round);
         round.resume();
     }
@@ -148,9 +155,17 @@ final class SharedReader {
         }
         result.records.sort(ORDER);
         long nowMillis = cluster.peers.timeMillis();
+        long dealt = 0;
         for (HistoryRecord record : result.records) {
+            if (record.time() > result.through) {
+                break;
+            }
             if (record.isOfItem()) {
-                audience.deal(record, nowMillis, busy);
+                dealt += audience.deal(record, nowMillis, busy);
+                if (dealt >= MAX_DEALT) {
+                    result.through = record.time();
+                    result.full = true;
+                }
             } else if (record.kind() == HistoryRecord.Kind.BREAK) {
                 audience.members().stream()
                         .filter(member -> record.time() > member.time() && member.covering.overlaps(record.span()))
@@ -177,12 +192,28 @@ final class SharedReader {
         busy = new LinkedHashSet<>();
         for (Subscription member : members) {
             if (member.scope.hasEnded() || !member.take(time)) {
-                audience.remove(member);
+                remove(member);
                 pool.suspend(member);
-            } else if (!member.isReady()) {
-                busy.add(member);
+            } else {
+                noteProgress(member);
+                if (!member.isReady()) {
+                    busy.add(member);
+                }
             }
             member.deliver(now);
+        }
+    }
+
+    private void noteProgress(Subscription member) {
+        if (furthest == null || member.lastRecord() > furthest.lastRecord()) {
+            furthest = member;
+        }
+    }
+
+    private void remove(Subscription member) {
+        audience.remove(member);
+        if (member.equals(furthest)) {
+            furthest = null;
         }
     }
 
@@ -224,7 +255,7 @@ final class SharedReader {
 
     /** These members, and all that are joining. */
     private void handOver(List<Subscription> members) {
-        members.forEach(audience::remove);
+        members.forEach(this::remove);
         members.forEach(busy::remove);
         pool.regroup(members);
         pool.regroup(List.copyOf(joining));

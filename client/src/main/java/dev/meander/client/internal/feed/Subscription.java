@@ -89,13 +89,22 @@ final class Subscription {
         return time;
     }
 
+    long lastRecord() {
+        return position.getLastRecord();
+    }
+
     boolean isReady() {
         return goal == 0;
     }
 
     /** The part of its cursor that says of which history it is. */
     FeedPosition lineage() {
-        return position.clone().clearTime().clearArea().clearWatch().build();
+        return position.clone()
+                .clearTime()
+                .clearArea()
+                .clearWatch()
+                .clearLastRecord()
+                .build();
     }
 
     void setLineage(FeedPosition lineage) {
@@ -117,6 +126,8 @@ final class Subscription {
                 }
                 moveTo(record.stored.time() - 1);
                 time = record.stored.time();
+                // It has none if it began before the servers could check one.
+                position.setLastRecord(lastRecord() == 0 ? 0 : Math.max(lastRecord(), time));
             }
             // A put's row is listed again once the put has been judged.
             if (listing != null) {

@@ -71,7 +71,7 @@ public final class Watches implements SharedReader.Pool {
     /** By itself, so that a bad cursor or ground that is down troubles no other watch. {@code then} is given the time of the newest change. */
     private static void begin(Scope scope, WatchSpec watch, FeedPosition.Builder position, LongConsumer then) {
         Poll.Rounds rounds = (request, done) -> new HistoryRound(
-                        scope, watch.covering(), new Interval(scope, request.build(), position), done)
+                        scope, watch.covering(), new Interval(scope, request.build(), position).ofAllGround(), done)
                 .resume();
         if (position.getTime() == 0) {
             Poll.open(scope, watch.feed(), position, rounds, () -> then.accept(0));

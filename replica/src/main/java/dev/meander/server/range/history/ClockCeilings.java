@@ -27,6 +27,7 @@ public final class ClockCeilings {
     private final Services services;
     private final Map<Long, Told> peers = new HashMap<>();
     private final long leadNanos;
+    private final long started;
     private long durable;
     private boolean saving;
 
@@ -36,6 +37,7 @@ public final class ClockCeilings {
                 Math.max(MIN_LEAD_NANOS, MIN_LEAD_TICKS * services.settings().nanos(Setting.TICK_MS));
         this.durable = Longs.fromByteArray(saved.getOrDefault(RECORD, new byte[Long.BYTES]));
         services.calls().causalClock().observe(durable);
+        this.started = services.calls().causalClock().now();
     }
 
     /** This server's, or 0 if it has never had one. */
@@ -47,6 +49,12 @@ public final class ClockCeilings {
         if (ceiling != 0) {
             peers.put(node, new Told(ceiling, nowNanos));
         }
+    }
+
+    /** Whether this server has run since that time, and has heard nothing to show that the peer recorded any history after it. */
+    public boolean isAbsentSince(long node, long time) {
+        Told told = peers.get(node);
+        return node != services.node() && started <= time && (told == null || told.ceiling <= time);
     }
 
     /** The latest time that this server and a majority of the voters have saved. Only those heard since then count. */

@@ -1,6 +1,7 @@
 package dev.meander.server.range.history;
 
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -34,6 +35,7 @@ public final class HistoryLeader {
     private final Range range;
     private final Services services;
     private final CausalClock clock;
+    private final long began;
     private final ArrayDeque<Proposed> incomplete = new ArrayDeque<>(0);
     private List<Runnable> held = new ArrayList<>(0);
 
@@ -52,6 +54,7 @@ public final class HistoryLeader {
         this.range = range;
         this.services = services;
         this.clock = services.calls().causalClock();
+        this.began = clock.now();
         this.periodStartNanos = services.loop().nanos();
     }
 
@@ -84,6 +87,9 @@ public final class HistoryLeader {
         }
         HistoryMark.Builder mark =
                 command.getHistory().toBuilder().setTime(clock.now()).setStart(wanted);
+        if (services.version().current() >= Protocol.SINCE_0_6) {
+            mark.setLeadBegan(began);
+        }
         long now = services.loop().nanos();
         if (replica.descriptor().hasMerge()) {
             // Nobody here knows which of the neighbour's layers are being read.

@@ -5,11 +5,15 @@ import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.HistoryMark;
 import dev.meander.wire.HistoryState;
 import dev.meander.wire.RangeMeta;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Makes the records of one ground replica, with the times that every replica of its range gives them. */
 public final class RangeHistory {
@@ -24,16 +28,21 @@ public final class RangeHistory {
     private Log log;
     private long layers;
     private long lastTime;
+    private Silences silences;
+    private final List<Long> halfErased;
 
     /** The least time of a record of the entry that is being applied. */
     private long entryTime;
 
+    private long leadBegan;
     private boolean mending;
 
     public RangeHistory(HistoryState saved, Log log) {
         this.log = log;
         this.layers = saved.getLayers();
         this.lastTime = saved.getTime();
+        this.silences = new Silences(saved.getSilencesList());
+        this.halfErased = new ArrayList<>(saved.getHalfErasedList());
     }
 
     /** Completes the meta of the range that two merge into. */
@@ -45,13 +54,37 @@ public final class RangeHistory {
                     .setLayers(
                             left.getHistory().getLayers() | right.getHistory().getLayers());
         }
+        if (left.getHistory().getSilencesCount() + right.getHistory().getSilencesCount() > 0) {
+            both.getHistoryBuilder()
+                    .addAllSilences(Silences.merged(left.getHistory(), right.getHistory())
+                            .list())
+                    .addAllHalfErased(Stream.concat(halfErased(left, right), halfErased(right, left))
+                            .distinct()
+                            .toList());
+        }
         return both;
+    }
+
+    private static Stream<Long> halfErased(RangeMeta one, RangeMeta other) {
+        return one.getErasedList().stream()
+                .map(Cut::getDrop)
+                .filter(drop -> one.getHistory().getHalfErasedList().contains(drop.getStamp())
+                        || (drop.getStamp() > other.getErasedDrop()
+                                && other.getErasedList().stream()
+                                        .map(Cut::getDrop)
+                                        .noneMatch(had -> had.getLayer().equals(drop.getLayer())
+                                                && had.getStamp() >= drop.getStamp())))
+                .map(Drop::getStamp);
     }
 
     public RangeMeta.Builder describe(RangeMeta.Builder meta) {
         return lastTime == 0
                 ? meta
-                : meta.setHistory(HistoryState.newBuilder().setTime(lastTime).setLayers(layers));
+                : meta.setHistory(HistoryState.newBuilder()
+                        .setTime(lastTime)
+                        .setLayers(layers)
+                        .addAllSilences(silences.list())
+                        .addAllHalfErased(halfErased));
     }
 
     public Log log() {
@@ -71,6 +104,11 @@ public final class RangeHistory {
         return lastTime;
     }
 
+    /** Whether it is known to have had no record at this time, which must be closed. */
+    public boolean wasSilentAt(long time) {
+        return time > lastTime || silences.contain(time);
+    }
+
     /** With each checkpoint that holds the replica. */
     public void save(Changes changes) {
         if (lastTime != 0) {
@@ -81,6 +119,7 @@ public final class RangeHistory {
     /** Before each entry is applied. */
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
+        leadBegan = mark.getLeadBegan();
         mending = mark.getMends();
         long next = (layers | mark.getStart()) & ~mark.getStop();
         long broken = mending ? layers | next : layers ^ next;
@@ -115,20 +154,28 @@ public final class RangeHistory {
         log.append(HistoryRecord.erasure(nextTime(), cell, name, row, cut));
     }
 
-    /** The step has erased some items. A drop of version 2 has no one cut, so that no record could stand for it. */
-    public void dropped(DropStep step, Span span) {
+    /**
+     * A step that comes again leaves no record, since the layer may have new items by then. A drop of version 2 has no one cut, so
+     * that no record could stand for it.
+     */
+    public void dropped(DropStep step, Span span, boolean foundItems, boolean repeated) {
+        boolean isNew = halfErased.removeIf(cut -> cut == step.getVersion()) || !repeated;
         String layer = step.getDrop().getLayer();
         long bit = HistoryRecord.layerBits(List.of(layer));
-        if ((layers & bit) != 0) {
+        if ((layers & bit) != 0 && (foundItems || (isNew && leadBegan != 0))) {
             log.append(
                     step.getRun() == 0
                             ? HistoryRecord.breakOf(nextTime(), span, bit)
-                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion()));
+                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion(), foundItems));
         }
     }
 
     private long nextTime() {
-        lastTime = Math.max(entryTime, lastTime + 1);
+        long time = Math.max(entryTime, lastTime + 1);
+        if (lastTime < leadBegan || (leadBegan != 0 && silences.list().isEmpty())) {
+            silences = silences.and(lastTime, time);
+        }
+        lastTime = time;
         return lastTime;
     }
 }

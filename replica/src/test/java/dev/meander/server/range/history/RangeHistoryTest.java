@@ -1,0 +1,66 @@
+package dev.meander.server.range.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.geo.Span;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.wire.Cut;
+import dev.meander.wire.Drop;
+import dev.meander.wire.DropStep;
+import dev.meander.wire.HistoryMark;
+import dev.meander.wire.HistoryState;
+import dev.meander.wire.RangeMeta;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RangeHistoryTest {
+    private static final Drop BIKES =
+            Drop.newBuilder().setLayer("bikes").setStamp(7).build();
+    private static final DropStep ERASE =
+            DropStep.newBuilder().setDrop(BIKES).setRun(1).setVersion(7).build();
+
+    private final List<HistoryRecord> records = new ArrayList<>();
+
+    @Test
+    void aMergedRangeWasSilentWhenBothWere() {
+        RangeHistory merged = merge(withRecordsAt(2, 5), withRecordsAt(3, 5, 6, 9));
+
+        assertThat(LongStream.rangeClosed(1, 10).filter(time -> !merged.wasSilentAt(time)))
+                .containsExactly(2L, 3L, 5L, 6L, 9L);
+    }
+
+    @Test
+    void aDropThatOneOfTwoMergedRangesLackedIsRecordedOnce() {
+        RangeHistory merged = merge(withRecordsAt(1).addErased(Cut.newBuilder().setDrop(BIKES)), withRecordsAt(2));
+
+        for (long time = 3; time < 5; time++) {
+            merged.begin(firstOfALead(time), Span.GROUND);
+            merged.dropped(ERASE, Span.GROUND, false, true);
+        }
+
+        assertThat(records).map(HistoryRecord::time).containsExactly(3L);
+    }
+
+    private RangeHistory merge(RangeMeta.Builder left, RangeMeta.Builder right) {
+        return new RangeHistory(
+                RangeHistory.merged(left.build(), right.build(), RangeMeta.newBuilder())
+                        .getHistory(),
+                records::add);
+    }
+
+    private static RangeMeta.Builder withRecordsAt(long... times) {
+        RangeHistory history = new RangeHistory(
+                HistoryState.newBuilder().setLayers(HistoryRecord.ALL_LAYERS).build(), _ -> {});
+        for (long time : times) {
+            history.begin(firstOfALead(time), Span.GROUND);
+            history.dropped(ERASE, Span.GROUND, true, false);
+        }
+        return history.describe(RangeMeta.newBuilder());
+    }
+
+    private static HistoryMark firstOfALead(long time) {
+        return HistoryMark.newBuilder().setTime(time).setLeadBegan(time).build();
+    }
+}
