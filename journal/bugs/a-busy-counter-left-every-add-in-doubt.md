@@ -14,6 +14,8 @@
 | The same, once that wait has risen for a second | At five times the capacity, 9 s of work are in by then. It then refuses all until the line is empty, and starts again. |
 | Compare the line's growth with what it has served | Chosen. |
 
+A model that tried to break the fix kept a line alive with three patient callers, and added one burst. That step passed for growth, and the three were refused. The line's largest step no longer counts.
+
 **Cost.** One more look-up for each single write. A burst that lasts over a second, at several times what the item takes, counts as lasting.
 
 **Test.** `BusyItemScenarioTest`.

@@ -49,6 +49,30 @@ class BusyItemScenarioTest {
     }
 
     @Test
+    void soIsOneAmidCallersThatEachWaitForTheirReply() {
+        long end = stage.world.now() + 10 * SECONDS;
+        long each = timeOfOne();
+        for (int caller = 0; caller < 3; caller++) {
+            addOneByOneUntil(end);
+        }
+        stage.world.runFor(2 * SECONDS);
+        for (long i = 0; i < 4 * SECONDS / each; i++) {
+            add();
+        }
+        stage.world.runFor(SECONDS);
+        add();
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
+    private void addOneByOneUntil(long end) {
+        if (stage.world.now() < end) {
+            add(() -> stage.world.after(MILLIS, () -> addOneByOneUntil(end)));
+        }
+    }
+
+    @Test
     void theStallOfOneFailureRefusesNone() {
         long each = timeOfOne();
         addFor(SECONDS, 2 * each);
@@ -90,13 +114,17 @@ class BusyItemScenarioTest {
     }
 
     private void add() {
+        add(() -> {});
+    }
+
+    private void add(Runnable then) {
         long began = stage.world.now();
         made++;
-        var _ = stage.client
-                .client
-                .write(ADD)
-                .whenComplete((_, thrown) -> calls.add(new Call(
-                        began, stage.world.now() - began, thrown == null ? null : ((MeanderException) thrown).code())));
+        var _ = stage.client.client.write(ADD).whenComplete((_, thrown) -> {
+            calls.add(new Call(
+                    began, stage.world.now() - began, thrown == null ? null : ((MeanderException) thrown).code()));
+            then.run();
+        });
     }
 
     private void awaitAll() {

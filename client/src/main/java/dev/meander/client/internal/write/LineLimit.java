@@ -15,6 +15,10 @@ final class LineLimit {
     /** Its least length at the end of a window, since the last stall. */
     private int shortest = Integer.MAX_VALUE;
 
+    /** The most that it has grown in one window since then, which may have been a burst. */
+    private int largestStep;
+
+    private int lastLength;
     private int most = Integer.MAX_VALUE;
 
     boolean admits(int length) {
@@ -28,8 +32,10 @@ final class LineLimit {
             windowNanos = nowNanos;
             ended = 0;
         } else if (nowNanos - windowNanos >= WINDOW_NANOS) {
+            largestStep = length <= shortest ? 0 : Math.max(largestStep, length - lastLength);
+            lastLength = length;
             shortest = Math.min(shortest, length);
-            if (most != Integer.MAX_VALUE || length - shortest > WINDOWS_OF_WORK * ended) {
+            if (most != Integer.MAX_VALUE || length - shortest - largestStep > WINDOWS_OF_WORK * ended) {
                 most = WINDOWS_OF_WORK * ended;
             }
             windowNanos = nowNanos;
