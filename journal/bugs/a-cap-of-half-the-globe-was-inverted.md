@@ -12,4 +12,4 @@ Taking the flat map's side for every cut ring looked simpler. But a thin shape w
 
 **Cost.** A ring along the equator needs a cut, where its direction used to decide.
 
-**Test.** `PolygonTest.aRingThatIsCutUpToAPoleHasThatPole` and `ofTwoEqualHalvesARingHasTheOneThatAFlatMapShows`.
+**Test.** `PolygonTest.aRingThatIsCutUpToAPoleHasThatPole` and `ofTwoEqualHalvesARingHasTheOneThatAFlatMapShows`. `AreasTest` had required that such a cap lack its own cut, which was the bug, and now requires the opposite.

@@ -26,13 +26,15 @@ class AreasTest {
     }
 
     @Test
-    void aCapHasNoEdgesAlongItsCut() {
+    void aWideCapIsTheSideThatItsCutIsOn() {
         List<Position> ring = parallel(30, -150, 150);
         ring.add(new Position(10, 180));
         ring.addAll(List.of(new Position(-90, 180), new Position(-90, -180), new Position(20, -180)));
         QueryRequest.Builder request = request(ring);
         Key onCut = new Key(Geo.cell(-70, 180), 0);
-        assertThat(new SpanSet(Areas.read(request).covering()).contains(onCut)).isFalse();
+        assertThat(new SpanSet(Areas.read(request).covering()).contains(onCut)).isTrue();
+        assertThat(Areas.read(request).contains(0, 0)).isTrue();
+        assertThat(Areas.read(request).contains(70, 180)).isFalse();
     }
 
     private static QueryRequest.Builder request(List<Position> ring) {

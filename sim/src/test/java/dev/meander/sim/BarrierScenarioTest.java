@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -538,6 +539,20 @@ class BarrierScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
     void anExportThatSpansARestoreFails(int secondsApart) {
+        assertExportFailsAcrossRestore(secondsApart, _ -> {});
+    }
+
+    @Test
+    void soDoesOneAfterWhoseRestoreTheHomesHaveTakenWrites() {
+        KnownIssue.shows(
+                "to raise a throwable",
+                () -> assertExportFailsAcrossRestore(0, barrier -> {
+                    script.end(barrier);
+                    stage.populate(100);
+                }));
+    }
+
+    private void assertExportFailsAcrossRestore(int secondsApart, LongConsumer meanwhile) {
         arrange();
         long id = script.begin(LONG_ENOUGH);
         for (Machine machine : stage.cluster.machines) {
@@ -554,6 +569,7 @@ class BarrierScenarioTest {
         reader.loop.pause();
         restore();
         carefulOperator().recover();
+        meanwhile.accept(id);
         reader.loop.resume();
 
         assertThatThrownBy(() -> {
