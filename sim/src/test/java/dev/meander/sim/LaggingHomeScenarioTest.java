@@ -19,6 +19,7 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.List;
@@ -146,6 +147,36 @@ class LaggingHomeScenarioTest {
             assertThat(Attributes.timeLeft(attributes, 0, attributes.length, operator.unsureMillis))
                     .isBetween(Duration.ofSeconds(580), Duration.ofSeconds(601));
         });
+    }
+
+    /** The cluster time runs with the fast majority. A patch keeps the deadline, and hides how old that is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fastClocksDoNotShortenALifeThatTheCopyHasMissed(boolean patched) {
+        arrange(false);
+        machines.forEach(machine -> machine.computer.setClockRate(machine.equals(survivor) ? 1 : 1.045));
+        survivor.stop(false);
+        stage.world.runFor(3 * SECONDS);
+        long due = stage.world.now() + 400 * SECONDS;
+        write(put(0, "fleeting").ttlSeconds(400));
+        stage.world.runFor(300 * SECONDS);
+        if (patched) {
+            write(Write.patch("bikes", "b0").at(PARIS.lat(), PARIS.lon()));
+        }
+        loseTheOthers();
+        survivor.start();
+
+        recover();
+
+        stage.world.runFor(due - SECONDS / 10 - stage.world.now());
+        Map<String, String> left = everything();
+        if (patched) {
+            KnownIssue.shows("not due", () -> assertThat(left).as("not due").hasSize(1));
+        } else {
+            assertThat(left).hasSize(1);
+        }
+        stage.world.runFor(25 * SECONDS);
+        assertThat(everything()).isEmpty();
     }
 
     /** The last home's answer to the drop reaches the leader after its machine was paused, and has it choose a cut. */

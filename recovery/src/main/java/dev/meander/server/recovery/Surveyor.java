@@ -176,6 +176,7 @@ final class Surveyor {
                 .setWaitsForRoom(replicas.waitsForRoom())
                 .setReads(reads.get())
                 .setTimeMs(timeMillis())
+                .setClockLeadMs((services.clock().now() - services.loop().wallMicros()) / 1000)
                 .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
                 .setMinReplicas((int) settings.get(Setting.REPLICAS_MIN))

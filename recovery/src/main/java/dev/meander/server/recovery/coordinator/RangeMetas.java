@@ -1,12 +1,12 @@
 package dev.meander.server.recovery.coordinator;
 
-import dev.meander.wire.Cut;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Cut;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import java.util.Collection;

@@ -16,6 +16,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
@@ -295,7 +296,7 @@ final class Reconciler {
                         revived);
             }
             departures.addAll(itemRepair.departures());
-            Optional.ofNullable(itemRepair.row()).ifPresent(rows::add);
+            Optional.ofNullable(itemRepair.row()).map(this::allowForDrift).ifPresent(rows::add);
             boolean mayBeDeleted = harm == ItemRepair.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
             report.mended(
                     ItemName.of(suspect.name()),
@@ -333,6 +334,23 @@ final class Reconciler {
         boolean forgotten = suspect.markAt.applyAsLong(key) >= last.getVersion() && !badBlocks.contains(key);
         return (suspect.leftOut != null && suspect.leftOut.mayBeDeleted())
                 || (revived.contains(name.homeKey()) && (forgotten || badBlocks.contains(StepService.keyOf(row))));
+    }
+
+    /**
+     * The ground's deadlines are in the cluster time, which may run fast. A revived home no longer knows what that has gained
+     * since the write, so it gets the most that is possible. The version clock runs with the fastest machine, and so has
+     * gained no less on the wall clocks.
+     */
+    private Place allowForDrift(Place row) {
+        if (row.getDeadlineMs() == 0
+                || !revived.contains(ItemName.of(row.getName()).homeKey())) {
+            return row;
+        }
+        long ageMillis = Math.max(0, session.clock() - row.getVersion()) / 1000;
+        return row.toBuilder()
+                .setDeadlineMs(row.getDeadlineMs()
+                        + Math.min(session.clockLeadMillis(), (long) (ageMillis * (Clocks.DRIFT - 1))))
+                .build();
     }
 
     private static Evidence evidenceOf(Change arrival) {

@@ -78,6 +78,7 @@ final class Session {
     private long clock;
     private long liveMillis;
     private long savedMillis;
+    private long clockLeadMillis;
     private long progressNanos;
 
     Session(Loop loop, Network network) {
@@ -111,7 +112,13 @@ final class Session {
         return offsets.isEmpty() ? savedMillis : offsets.get(offsets.size() / 2) + loop.nanos() / 1_000_000;
     }
 
+    /** How far the version clock is ahead of the slowest wall clock. */
+    long clockLeadMillis() {
+        return clockLeadMillis;
+    }
+
     private void learnTime(RecoveryReply.Survey survey) {
+        clockLeadMillis = Math.max(clockLeadMillis, survey.getClockLeadMs());
         if (survey.getTimeMs() != 0) {
             timeOffsets.put(survey.getSelf().getId(), survey.getTimeMs() - loop.nanos() / 1_000_000);
         }
