@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Write;
 import dev.meander.launch.LocalCluster;
+import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,6 +63,13 @@ class ExpireCommandTest {
             assertThat(client.get("a", "newer").orElseThrow().version()).isEqualTo(newer);
             assertThat(client.get("a", "long").orElseThrow().timeLeft())
                     .isCloseTo(HOUR.minus(OUTAGE).minus(Duration.between(from, Instant.now())), Duration.ofSeconds(5));
+
+            // The run for the first of two outages makes every item look as if it had been written after the second.
+            Outage second = new Outage(until, until.plusMillis(500));
+            second.takeOff(client, false);
+            KnownIssue.shows(
+                    "a second outage",
+                    () -> assertThat(second.shortened).as("a second outage").isOne());
         } finally {
             cluster.kill();
         }

@@ -5,6 +5,7 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
+import dev.meander.raft.Raft;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.base.ClusterVersion;
@@ -25,6 +26,7 @@ import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Hardware;
 import dev.meander.wire.Order;
+import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import dev.meander.wire.Setup;
@@ -236,8 +238,16 @@ final class NodeHost implements Host {
     public List<LocalRange> ranges() {
         return replicas.all().stream()
                 .map(replica ->
-                        new LocalRange(replica.hint(), replica.leadership().isPresent(), replica.load()))
+                        new LocalRange(replica.hint(), replica.leadership().isPresent(), loadOf(replica)))
                 .toList();
+    }
+
+    private RangeLoad loadOf(Replica replica) {
+        Raft raft = replica.raft();
+        boolean lags = raft.isLeader()
+                && (raft.findVoter(voter -> voter != replica.self() && raft.needsSnapshot(voter)) != 0
+                        || !replicas.rollback.partedIn(raft.members()).isEmpty());
+        return lags ? replica.load().toBuilder().setVoterLags(true).build() : replica.load();
     }
 
     @Override

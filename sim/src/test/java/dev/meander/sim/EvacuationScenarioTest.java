@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,20 @@ class EvacuationScenarioTest {
                         .allMatch(range -> stage.cluster.holders(range).size() == 3));
         // Its ranges may have split.
         assertThat(heldBy(tight)).allMatch(span -> before.stream().anyMatch(held -> held.contains(span.start())));
+    }
+
+    /** It is tight after one range, and its margin is smaller than all the copies that are ordered at once. */
+    @Test
+    void aSmallDiskIsGivenMoreThanItHasRoomFor() {
+        stage.cluster.startServers(1);
+        Machine small = stage.cluster.machines.getLast();
+        stage.cluster.network.tap(
+                (_, to, message) -> small.drive.tight |= to == small.computer && message.hasSnapshot());
+        stage.world.runFor(30 * SECONDS);
+        assertThat(heldBy(small)).isNotEmpty();
+        KnownIssue.shows(
+                "its replicas",
+                () -> assertThat(heldBy(small)).as("its replicas").hasSize(1));
     }
 
     private List<Machine> holdersOfSomeGround() {

@@ -84,7 +84,11 @@ class OutOfReachScenarioTest {
             stage.world.runFor(SECONDS / 4);
             assertThat(stage.problems()).noneMatch(problem -> problem.startsWith("Servers that are down"));
         }
-        assertThat(stage.problems()).singleElement().asString().contains("Broken links", other + " to " + leader);
+        assertThat(stage.problems())
+                .filteredOn(problem -> !problem.contains("out of its leader's reach"))
+                .singleElement()
+                .asString()
+                .contains("Broken links", other + " to " + leader);
     }
 
     @ParameterizedTest

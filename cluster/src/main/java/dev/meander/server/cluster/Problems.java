@@ -8,6 +8,7 @@ import dev.meander.placement.Policy;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.RangeKind;
+import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ClusterStatus.Problem;
@@ -44,6 +45,7 @@ final class Problems {
     private final List<Long> divided = new ArrayList<>();
     private final List<Long> unheard = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
+    private final List<Long> lagging = new ArrayList<>();
     private final List<Long> growing = new ArrayList<>();
     private final List<Long> noSpare = new ArrayList<>();
     private final List<Long> sharingZone = new ArrayList<>();
@@ -79,6 +81,10 @@ final class Problems {
         addDiskProblems();
         addRangeProblems(tiled);
         addServerProblems(nodes);
+        add(
+                vitalZones(nodes),
+                "Zones whose loss would leave no quorum",
+                "Put the servers in three zones. Those without a zone count as one.");
         return problems;
     }
 
@@ -165,6 +171,8 @@ final class Problems {
                 damaged.add(range.getId());
             } else if (!absent.isEmpty()) {
                 noSpare.add(range.getId());
+            } else if (state.load().getVoterLags()) {
+                lagging.add(range.getId());
             } else if (voters < fullReplicas) {
                 growing.add(range.getId());
             } else if (zones.entrySet().stream()
@@ -288,6 +296,10 @@ final class Problems {
                 "Ranges that one more failure would stop",
                 "Bring the missing servers back, or have a spare one running for repair to use.");
         add(
+                lagging,
+                "Ranges with a replica that is far behind, or out of its leader's reach",
+                "Stop none of their servers. If it lasts, check the network between them.");
+        add(
                 growing,
                 "Ranges that do not have " + fullReplicas + " replicas yet",
                 "Wait until they have been copied. Until then the loss of one disk may lose them.");
@@ -328,6 +340,19 @@ final class Problems {
                 "Draining servers that keep a last replica, since the running rest would be no quorum",
                 "Start the servers that are down, or drain those too.");
         add(inState(nodes, "drained"), "Servers that are drained", "Stop them, or cancel the drain.");
+    }
+
+    /** Where all servers have zones, such a zone also has two replicas of some range. */
+    private static List<String> vitalZones(List<ClusterStatus.Node> nodes) {
+        Map<Long, String> zones = nodes.stream()
+                .filter(node -> node.getReplicas() > 0)
+                .collect(Collectors.toMap(ClusterStatus.Node::getId, ClusterStatus.Node::getZone));
+        ClusterQuorum holders = new ClusterQuorum(zones);
+        return zones.values().stream()
+                .distinct()
+                .filter(zone -> !zone.isEmpty() && zones.containsValue(""))
+                .filter(zone -> !holders.isMetBy(node -> !zone.equals(zones.get(node))))
+                .toList();
     }
 
     private List<String> neededForTheQuorum(List<ClusterStatus.Node> nodes) {

@@ -1,0 +1,13 @@
+# The status missed a replica that was far behind
+
+**Found by** a model testing outages of sites, on real processes.
+
+**What happened.** One of three servers was paused while 60 MB were written. Seconds after it went on, `status --wait` said "Healthy". Another was stopped on that word, and 150 of 200 calls failed.
+
+**Cause.** A server counted as catching up only after a start, and the status counted every voter on a server that was up.
+
+**Fix.** A leader reports with each range whether some voter waits for a copy, and the status has that as a problem.
+
+**Left.** `/readyz` of the lagging server still passes, and so does the status while a follower catches up from its leader's log. Leaders of 0.5.0 report nothing.
+
+**Test.** `HealthScenarioTest.aServerThatWasPausedStillWaitsForCopies`.
