@@ -129,6 +129,15 @@ class OutageScenarioTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 6, 2", "2, 6, 1", "3, 9, 2", "4, 12, 2"})
+    void allLosePowerWhileOneRestartsAndAnotherStaysDead(long seed, int servers, int zoneOfTheDead) {
+        start(seed, servers);
+        losePower(zone(2).subList(0, 1), 5000);
+        losePower(stage.cluster.running(), 0);
+        assertServesWithout(List.of(zone(zoneOfTheDead).get(1)));
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 4", "2, 5", "3, 6", "4, 7", "5, 12", "6, 24"})
     void aServerRestartsBesideADeadZone(long seed, int servers) {
         start(seed, servers);
