@@ -8,6 +8,8 @@
 
 **Fix.** A leader reports with each range whether some voter waits for a copy, and the status has that as a problem.
 
+The first version passed the simulator, and failed on real processes after 22 s of waiting. By reading, a leader that is new, or has just sent a copy, takes its follower to be level until it hears otherwise. So a lag now ends only on the follower's own word.
+
 **Left.** `/readyz` of the lagging server still passes, and so does the status while a follower catches up from its leader's log. Leaders of 0.5.0 report nothing.
 
 **Test.** `HealthScenarioTest.aServerThatWasPausedStillWaitsForCopies`.

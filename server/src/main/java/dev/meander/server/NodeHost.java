@@ -36,6 +36,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Gives membership and placement their view of the node. */
 final class NodeHost implements Host {
@@ -244,10 +245,17 @@ final class NodeHost implements Host {
 
     private RangeLoad loadOf(Replica replica) {
         Raft raft = replica.raft();
-        boolean lags = raft.isLeader()
-                && (raft.findVoter(voter -> voter != replica.self() && raft.needsSnapshot(voter)) != 0
-                        || !replicas.rollback.partedIn(raft.members()).isEmpty());
-        return lags ? replica.load().toBuilder().setVoterLags(true).build() : replica.load();
+        if (!raft.isLeader()) {
+            return replica.load();
+        }
+        LongPredicate unknown = voter -> voter != replica.self() && raft.received(voter) == 0;
+        LongPredicate needsCopy = voter -> voter != replica.self()
+                && (raft.needsSnapshot(voter) || (!unknown.test(voter) && raft.received(voter) < raft.baseIndex()));
+        return replica.load().toBuilder()
+                .setVoterLags(raft.findVoter(needsCopy) != 0
+                        || !replicas.rollback.partedIn(raft.members()).isEmpty())
+                .setVoterUnknown(raft.findVoter(unknown) != 0)
+                .build();
     }
 
     @Override

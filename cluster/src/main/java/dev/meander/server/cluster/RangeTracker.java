@@ -119,7 +119,8 @@ final class RangeTracker {
         }
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
-            entry.load = load;
+            boolean stillLags = load.getVoterUnknown() && entry.load.getVoterLags();
+            entry.load = stillLags ? load.toBuilder().setVoterLags(true).build() : load;
             if (!load.getUnmeasured()) {
                 double divisible = Traffic.divisible(load).readMicros();
                 entry.traffic.record(new Traffic(importing ? 0 : load.getWrites(), divisible), now);
