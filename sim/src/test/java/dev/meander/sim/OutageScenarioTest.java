@@ -6,6 +6,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,15 @@ class OutageScenarioTest {
 
     /** Likewise, but some wait for the operator. Only a server that shares a range with a dead one may. */
     private void assertOneVouchServesWithout(List<Machine> dead) {
+        List<Machine> waited = assertAtMostOneVouchServesWithout(dead);
+        KnownIssue.shows(
+                "waiting servers",
+                () -> assertThat(waited).as("waiting servers").isEmpty());
+    }
+
+    /** For an outage in which that depends on the moments of the last beats. Returns those that waited. */
+    @CanIgnoreReturnValue
+    private List<Machine> assertAtMostOneVouchServesWithout(List<Machine> dead) {
         stage.world.runFor(5 * SECONDS);
         writing = false;
         stage.cluster.machines.stream()
@@ -97,11 +108,12 @@ class OutageScenarioTest {
             assertThat(disk.getVouchable()).isTrue();
             assertThat(disk.getAwaitedList()).isNotEmpty().doesNotContainAnyElementsOf(running);
         });
-        KnownIssue.shows(
-                "waiting servers",
-                () -> assertThat(waiting()).as("waiting servers").isEmpty());
-        Vouches.giveToAll(stage.cluster);
+        List<Machine> waited = waiting();
+        if (!waited.isEmpty()) {
+            Vouches.giveToAll(stage.cluster);
+        }
         assertServesWithout(dead);
+        return waited;
     }
 
     private List<Machine> waiting() {
@@ -181,10 +193,10 @@ class OutageScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"1, 3", "2, 5", "3, 8", "4, 9"})
-    void soDoServersThatLosePowerThreeAtATime(long seed, int dead) {
+    void serversThatLosePowerThreeAtATimeMayNeedIt(long seed, int dead) {
         start(seed, 12);
         Lists.partition(stage.cluster.machines, 3).forEach(three -> losePower(three, 1500));
-        assertOneVouchServesWithout(List.of(stage.cluster.machines.get(dead)));
+        assertAtMostOneVouchServesWithout(List.of(stage.cluster.machines.get(dead)));
     }
 
     /** Where a range's replicas stop together, and most of their peers do not, that looks like the three being cut off. */
@@ -211,11 +223,20 @@ class OutageScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 9, 3000", "3, 12, 1000", "5, 24, 300", "6, 24, 700"})
+    @CsvSource({"1, 9, 3000", "3, 12, 3000", "5, 24, 3000"})
     void aSiteThatIsShutDownSlowlyNeedsOneVouchIfAServerStaysDead(long seed, int servers, long gapMillis) {
         start(seed, servers);
         shutDown(gapMillis);
         assertOneVouchServesWithout(List.of(stage.cluster.machines.get(4)));
+    }
+
+    /** These gaps are about as long as a sighting may lag. */
+    @ParameterizedTest
+    @CsvSource({"3, 12, 1000", "5, 24, 300", "6, 24, 700"})
+    void oneThatIsShutDownFasterMayNeedIt(long seed, int servers, long gapMillis) {
+        start(seed, servers);
+        shutDown(gapMillis);
+        assertAtMostOneVouchServesWithout(List.of(stage.cluster.machines.get(4)));
     }
 
     private void shutDown(long gapMillis) {
@@ -279,6 +300,31 @@ class OutageScenarioTest {
     @CsvSource({"1, 9", "2, 9", "3, 9", "1, 24", "2, 24", "3, 24", "4, 24", "5, 24", "6, 24"})
     void writesGoOnThoughTheirLeaderReachesTooFewServers(long seed, int servers) {
         start(seed, servers);
+        assertWritesGoOnBesideAnIsolatedLeader((_, _) -> {});
+    }
+
+    /** The leader cannot reach the newcomer, nor call the move off behind a write that it cannot commit. */
+    @Test
+    void soTheyDoIfThatPartnerIsLeavingTheRange() {
+        stage = new Stage(1, 24, Map.of("range.max-items", "20"));
+        stage.populate(ITEMS);
+        stage.rest();
+        assertWritesGoOnBesideAnIsolatedLeader((key, partner) -> {
+            Machine newcomer = zone(stage.cluster.machines.indexOf(partner)).stream()
+                    .filter(machine -> machine != partner)
+                    .findFirst()
+                    .orElseThrow();
+            stage.cluster.network.setCensor(message -> message.hasSnapshot() ? Message.getDefaultInstance() : message);
+            stage.cluster.order(Order.newBuilder()
+                    .setRange(stage.cluster.rangeOf(key).getId())
+                    .setMove(Order.Move.newBuilder()
+                            .setAdd(newcomer.host().self().getId())
+                            .setRemove(partner.host().self().getId())));
+            stage.cluster.await("the move", 5, () -> stage.cluster.rangeOf(key).getLeaving() != 0);
+        });
+    }
+
+    private void assertWritesGoOnBesideAnIsolatedLeader(BiConsumer<Key, Machine> beforeTheCut) {
         writing = false;
         Point place = stage.town.place();
         Key key = Stage.key(bike(ITEMS), place);
@@ -288,6 +334,7 @@ class OutageScenarioTest {
                 .filter(machine -> machine != leader)
                 .findFirst()
                 .orElseThrow();
+        beforeTheCut.accept(key, partner);
         stage.cluster.network.separate(
                 List.of(leader.computer),
                 stage.cluster.machines.stream()

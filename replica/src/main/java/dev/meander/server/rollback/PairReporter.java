@@ -68,6 +68,7 @@ final class PairReporter {
     private long recordedSerial;
     private long ticks;
     private long reportedTick;
+    private int unrecordedTicks;
 
     PairReporter(Owner owner, long self) {
         this.owner = owner;
@@ -84,6 +85,11 @@ final class PairReporter {
         }
         partner.neededTick = ticks;
         return partner.serial <= recordedSerial;
+    }
+
+    /** Whether some report has been awaiting its record for a beat. One is made at each parting, and so before any write needs it. */
+    boolean isOverdue() {
+        return unrecordedTicks >= BEAT_TICKS;
     }
 
     /** A serial that no report has had is the answer to an earlier start of this server. */
@@ -111,6 +117,7 @@ final class PairReporter {
     /** The first report of a start replaces that of the start before. One with partners is renewed once a beat. */
     void tick(List<Long> parted) {
         ticks++;
+        unrecordedTicks = recordedSerial < report.getSerial() ? Math.min(unrecordedTicks + 1, BEAT_TICKS) : 0;
         boolean changed = partners.values().removeIf(partner -> ticks - partner.neededTick > KEEP_TICKS);
         changed |= takeParted(parted);
         if (changed || report.getSerial() == 0 || (!partners.isEmpty() && ticks - reportedTick >= BEAT_TICKS)) {

@@ -263,12 +263,14 @@ public final class RollbackDetector {
     }
 
     /**
-     * Whether enough servers to record a pair have been heard just now. Each answers a report, even if it cannot log it.
+     * Whether enough servers to record a pair have been heard just now, or have yet to be missed. Each answers a report, even if it cannot log it.
      *
      * @param idle whether a node is heard, but says that it does not serve
      */
     public boolean reachesRecorders(long nowNanos, LongPredicate idle) {
-        return recorders().areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos) || idle.test(node));
+        return !reporter.isOverdue()
+                || recorders()
+                        .areEnough(node -> node == self || gracePeriod.isInTouch(node, nowNanos) || idle.test(node));
     }
 
     public boolean hasPairReports() {

@@ -262,6 +262,10 @@ public final class Leadership {
 
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
+        return handOver(node, replica.descriptor().getLeaving());
+    }
+
+    private boolean handOver(long node, long passedOver) {
         // A successor would begin the wait for that reader's lease all over again.
         if (hasSilentReader() && !peers.shouldHandOver()) {
             return false;
@@ -269,7 +273,7 @@ public final class Leadership {
         long best = 0;
         for (long voter : replica.descriptor().getMembers().getVotersList()) {
             boolean fit = voter != replica.self()
-                    && voter != replica.descriptor().getLeaving()
+                    && voter != passedOver
                     && (node == 0 || Ids.nodeOf(voter) == node)
                     && raft.isActive(voter)
                     // Writes stand still while a successor catches up, which a mere order is not worth.
@@ -404,7 +408,10 @@ public final class Leadership {
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
         handOverIfOrdered(nowNanos);
-        if (replica.pairGate.shouldHandOver() || peers.shouldHandOver()) {
+        if (replica.pairGate.shouldHandOver()) {
+            // Behind a write that cannot commit, no move can end or be called off. So even a leaving voter will do.
+            var _ = handOver(0) || handOver(0, 0);
+        } else if (peers.shouldHandOver()) {
             handOver(0);
         } else if (mayRebalance()) {
             split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));

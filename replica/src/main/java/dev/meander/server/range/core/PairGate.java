@@ -20,7 +20,7 @@ import java.util.function.LongFunction;
  * have the write in a moment is waited for, and no pair is reported.
  */
 public final class PairGate implements CommitGate {
-    /** A leader that cannot get its report recorded for so long may lack links that its partner has. */
+    /** Between the offers of a leader that cannot get its report recorded. It may lack links that its partner has. */
     private static final int HAND_OVER_TICKS = 20;
 
     /** What this server knows of the cluster's records of pairs. */
@@ -31,7 +31,7 @@ public final class PairGate implements CommitGate {
         /** Whether this server and that node are recorded as a pair. If not, it reports them, and wakes the leaders once they are. */
         boolean mayCommitWith(long partner);
 
-        /** Whether enough servers to record a pair have been heard just now. */
+        /** Whether enough servers to record a pair have been heard just now, or have yet to be missed. */
         boolean reachesRecorders();
     }
 
@@ -164,6 +164,6 @@ public final class PairGate implements CommitGate {
 
     /** A successor answers no query until it has committed these writes, so it must stand a better chance. */
     boolean shouldHandOver() {
-        return closedTicks > 0 && closedTicks % HAND_OVER_TICKS == 0 && !host.reachesRecorders();
+        return closedTicks > 0 && (closedTicks - 1) % HAND_OVER_TICKS == 0 && !host.reachesRecorders();
     }
 }
