@@ -18,10 +18,12 @@ A server names a source until what that may have is in a checkpoint. A draining 
 
 Waiting for every silent source would hold the drain of a dead server for hours, since it might always have a little more of the past than the others. So a miss now says up to when its server has deleted history, and nobody waits for times before that.
 
+The first version forgot that word after each pass. A model testing the fix found that servers which had been drained and stopped then came back as `down`: only their successors answered, and those had deleted nothing. The coverage now keeps it, and misses pass it on.
+
 ## Cost
 
-Where feeds are in use, a drain also waits for any server that is down, until that is back or repaired. The drain of a dead server waits for up to two `history.retention-ms` if the others lack some history because they came later.
+Where feeds are in use, a drain also waits for any server that is down, until that is back or repaired. The drain of a dead server that may have the only copy of some history waits for up to two `history.retention-ms`.
 
 ## Test
 
-`FeedScenarioTest.aDrainWaitsForNewServersThatAre` and `butNotForWhatADeadServerHasAndTheOthersHaveDeleted`.
+`FeedScenarioTest.aDrainWaitsForNewServersThatAre` and the two after it.

@@ -22,6 +22,8 @@ Saving the trim at once would also have passed the case, and was not chosen: it 
 
 The first attempt forgot a tenure's former holders as soon as it lay before the trim, as the old code did. The new test then got `cursor_expired`, though three servers had the history. They are now kept for the retention.
 
+It also marked the record as complete before `meander upgrade`. A model testing the fix took a server back to 0.5.0, which added replicas and left that record alone. Rolled forward, the server had records without a tenure, and copied them a second time. The mark now waits for the upgrade.
+
 ## Cost
 
 The coverage is saved at each arrival and removal of a ground replica, also where nothing is recorded. Neighbours with the same past share an entry.

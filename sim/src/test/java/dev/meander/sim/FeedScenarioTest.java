@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Feed;
@@ -14,6 +15,7 @@ import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -35,6 +37,7 @@ import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
+import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -207,6 +210,24 @@ class FeedScenarioTest {
     }
 
     @Test
+    void norForWhatItsSuccessorsHaveLearnedToBeDeleted() {
+        Stage stage = new Stage(30, 7, Map.of("history.mb", "1", "repair.after-ms", "3600000"));
+        List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
+        fillHistory(stage);
+        old.forEach(machine -> drainAndStop(stage, machine));
+
+        List<Machine> next = stage.cluster.running();
+        next.forEach(machine -> machine.stop(true));
+        next.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+        stage.place(IN_PARIS, next.subList(0, 3));
+        stage.place(IN_PARIS, next.subList(1, 4));
+        stage.world.runFor(25 * SECONDS);
+
+        assertThat(old).allMatch(machine -> isDrained(stage, machine));
+    }
+
+    @Test
     void aFullHistoryThatIsCopiedLosesItsOldestChangesAndNotItsNewest() {
         Stage stage = new Stage(24, 6, Map.of("history.mb", "1"));
         List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
@@ -314,6 +335,18 @@ class FeedScenarioTest {
 
         machines.subList(0, 4).forEach(machine -> machine.drive.image.loseHistory());
         assertThatThrownBy(() -> call(stage, lagging)).hasMessageContaining("no server has the history");
+    }
+
+    /** 0.5.0 may still come back, and add replicas of which it saves no tenure. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theSavedTenuresCountAsAllOnlyAfterTheUpgrade(int version) throws InvalidProtocolBufferException {
+        Stage stage = Stage.atVersion(version, 31, 3, Map.of());
+        stage.world.runFor(SECONDS);
+
+        byte[] saved = stage.cluster.machines.getLast().drive.image.records().get(HistoryLog.COVERAGE_RECORD);
+
+        assertThat(HistoryCoverage.parseFrom(saved).getExplicit()).isEqualTo(version == 4);
     }
 
     @Test

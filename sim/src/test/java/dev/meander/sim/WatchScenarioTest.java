@@ -281,24 +281,26 @@ class WatchScenarioTest {
     @Test
     void manyChangesUnderManyWatchesAreJudgedInTurns() {
         Stage stage = new Stage(17, 3, Map.of());
+        SimClient gateway = stage.cluster.addClient(options -> options);
         Search search = Search.circle(PARIS.lat(), PARIS.lon(), 5).layers("bikes");
-        Pages<WatchPage> pages = stage.client.client.watch(Watch.of(search));
+        Pages<WatchPage> pages = gateway.client.watch(Watch.of(search));
         next(stage, pages);
         IntStream.range(0, 2000)
-                .forEach(rider -> next(stage, stage.client.client.watch(Watch.of(search.where("rider=" + rider)))));
+                .forEach(rider -> next(stage, gateway.client.watch(Watch.of(search.where("rider=" + rider)))));
 
         // So that one round has them all.
-        stage.cluster.network.lag(stage.client.computer, 50 * MILLIS);
+        stage.cluster.network.lag(gateway.computer, 50 * MILLIS);
         stage.client.write(
                 IntStream.range(0, 400)
                         .mapToObj(number -> Edit.put(bike(number), PARIS))
                         .toList(),
                 _ -> {});
 
-        List<WatchEvent> events = new ArrayList<>(next(stage, pages).events());
-        assertThat(events.size()).isLessThan(200);
+        List<WatchEvent> events = new ArrayList<>();
         while (events.size() < 400) {
-            events.addAll(next(stage, pages).events());
+            List<WatchEvent> turn = next(stage, pages).events();
+            assertThat(turn.size()).isLessThan(200);
+            events.addAll(turn);
         }
         assertThat(events).map(WatchEvent::id).hasSize(400).doesNotHaveDuplicates();
     }

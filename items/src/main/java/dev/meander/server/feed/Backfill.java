@@ -141,8 +141,13 @@ final class Backfill {
     }
 
     private Gap withoutStart(Gap gap) {
-        if (gap.isStartMissed()) {
-            gap.unasked().filter(silent::contains).forEach(owing::add);
+        if (gap.offeredFrom() > log.coverage().trimmed(gap.span())) {
+            List<Long> unheard = gap.unasked().filter(silent::contains).toList();
+            if (gap.isStartMissed() && !unheard.isEmpty()) {
+                owing.addAll(unheard);
+            } else {
+                log.giveUp(gap.span(), gap.offeredFrom(), replicas.persistence().changes());
+            }
         }
         return gap.from(gap.offeredFrom());
     }

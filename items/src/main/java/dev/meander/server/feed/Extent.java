@@ -239,7 +239,7 @@ final class Extent {
         return reply.addMissesBuilder()
                 .setIndex(index)
                 .setSpan(Wire.of(span))
-                .setTrimmed(replicas.history.coverage().trimmed())
+                .setTrimmed(replicas.history.coverage().trimmed(span))
                 .setOutdated(replicas.history.coverage().isOutdated(request.getAfter()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.meander.server.range.history;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -14,7 +15,9 @@ import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.HistoryCoverage.Tenure;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +33,10 @@ public final class Coverage {
     private final RangeMap<Key, Tenure> loaded = TreeRangeMap.create();
 
     private final List<Tenure> ended = new ArrayList<>();
+
+    /** By key: up to which time the servers that were asked for its history no longer had it. */
+    private final RangeMap<Key, Long> gone = TreeRangeMap.create();
+
     private long trimmed;
     private long outdated;
     private long tenuresBegun;
@@ -44,6 +51,7 @@ public final class Coverage {
         trimmed = saved.getTrimmed();
         outdated = saved.getOutdated();
         savedOffset = saved.getOffset();
+        saved.getGoneList().forEach(each -> gone.put(rangeOf(Wire.span(each.getSpan())), each.getTo()));
         if (!saved.getExplicit()) {
             loaded.put(rangeOf(Span.GROUND), Tenure.getDefaultInstance());
         }
@@ -61,6 +69,18 @@ public final class Coverage {
     /** No history up to this time is kept. */
     public long trimmed() {
         return trimmed;
+    }
+
+    /** Up to which time the history of all these keys is known to be deleted, here or where it would be copied from. */
+    public long trimmed(Span keys) {
+        Map<Range<Key>, Long> parts = gone.subRangeMap(rangeOf(keys)).asMapOfRanges();
+        return ImmutableRangeSet.unionOf(parts.keySet()).encloses(rangeOf(keys))
+                ? Math.max(trimmed, Collections.min(parts.values()))
+                : trimmed;
+    }
+
+    void giveUp(Span keys, long time) {
+        gone.merge(rangeOf(keys), time, Math::max);
     }
 
     /** Since the start. */
@@ -82,8 +102,7 @@ public final class Coverage {
         List<Tenure> tenures = new ArrayList<>();
         current.subRangeMap(rangeOf(keys))
                 .asMapOfRanges()
-                .forEach((part, tenure) ->
-                        tenures.add(cut(tenure, new Span(part.lowerEndpoint(), part.upperEndpoint()))));
+                .forEach((part, tenure) -> tenures.add(cut(tenure, spanOf(part))));
         return tenures;
     }
 
@@ -158,16 +177,17 @@ public final class Coverage {
     /** Also forgets the tenures whose records are gone, and how those began that are older than the retention. */
     HistoryCoverage.Builder save() {
         ended.removeIf(tenure -> tenure.getTo() <= trimmed);
+        gone.asMapOfRanges().values().removeIf(time -> time <= trimmed);
         ImmutableMap.copyOf(current.asMapOfRanges()).forEach((keys, tenure) -> {
             if (tenure.getFrom() <= outdated) {
                 current.putCoalescing(keys, Tenure.getDefaultInstance());
             }
         });
-        return HistoryCoverage.newBuilder()
-                .setExplicit(true)
-                .setTrimmed(trimmed)
-                .setOutdated(outdated)
-                .addAllTenures(all().toList());
+        HistoryCoverage.Builder saved = HistoryCoverage.newBuilder();
+        gone.asMapOfRanges()
+                .forEach((keys, time) ->
+                        saved.addGoneBuilder().setSpan(Wire.of(spanOf(keys))).setTo(time));
+        return saved.setTrimmed(trimmed).setOutdated(outdated).addAllTenures(all().toList());
     }
 
     private Stream<Tenure> all() {
@@ -183,6 +203,10 @@ public final class Coverage {
 
     private static long latest(Tenure tenure) {
         return Math.max(tenure.getFrom(), tenure.getTo());
+    }
+
+    private static Span spanOf(Range<Key> keys) {
+        return new Span(keys.lowerEndpoint(), keys.upperEndpoint());
     }
 
     private static Range<Key> rangeOf(Span span) {

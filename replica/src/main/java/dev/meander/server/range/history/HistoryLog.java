@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryLog implements RangeHistory.Log {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryLog.class);
 
-    private static final long COVERAGE_RECORD = ClockCeilings.RECORD + 1;
+    public static final long COVERAGE_RECORD = ClockCeilings.RECORD + 1;
 
     /** The blocks take turns at so many ids of records, from this one on. */
     private static final int MAX_BLOCKS = 1 << 15;
@@ -191,6 +191,12 @@ public final class HistoryLog implements RangeHistory.Log {
         saveCoverage(changes);
     }
 
+    /** The history of these keys up to that time is not to be had. */
+    public void giveUp(Span keys, long time, Changes changes) {
+        coverage.giveUp(keys, time);
+        saveCoverage(changes);
+    }
+
     /** How much to copy from another server at a time. */
     public int copyBytes() {
         return CACHED_BLOCKS / 4 * blockBytes;
@@ -327,9 +333,15 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     private void saveCoverage(Changes changes) {
+        // Until then 0.5.0 may come back, and add replicas without saving their tenures.
+        boolean explicit = services.version().current() >= Protocol.SINCE_0_6;
         changes.putRecord(
                 COVERAGE_RECORD,
-                coverage.save().setOffset(blocks.getFirst().offset).build().toByteArray());
+                coverage.save()
+                        .setExplicit(explicit)
+                        .setOffset(blocks.getFirst().offset)
+                        .build()
+                        .toByteArray());
     }
 
     private static long recordOf(Block block) {
