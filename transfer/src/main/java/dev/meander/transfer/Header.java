@@ -145,7 +145,14 @@ record Header(char separator, long line, List<String> names, boolean present) {
                                         hasTwoNumbers(cells) || cells.stream().anyMatch(Position::isSpelled))
                                 .findAny()
                                 .isEmpty())
-                && start.lines().limit(MAX_TITLE_ROWS).map(words::splitToList).anyMatch(Header::hasTwoNumbers)) {
+                && start
+                        .lines()
+                        .limit(MAX_TITLE_ROWS)
+                        .map(words::splitToList)
+                        .filter(cells -> !cells.isEmpty())
+                        .reduce((_, last) -> last)
+                        .stream()
+                        .anyMatch(Header::hasTwoNumbers)) {
             throw new BadFileException(
                     "the cells seem to be separated by spaces, which a cell may hold too; separate them with"
                             + " commas, semicolons, tabs or bars");

@@ -36,6 +36,7 @@ final class TableNumbers {
     /** Elsewhere {@code 1,2} may be a list. So it makes no number, and only casts doubt on points. */
     private boolean commaElsewhere;
 
+    private boolean commaUnused;
     private boolean point;
 
     /**
@@ -67,10 +68,10 @@ final class TableNumbers {
             commaElsewhere |=
                     shows(cell(cells, column), ",", WITH_COMMA) || shows(cell(cells, column), ".", WITH_COMMA);
         }
-        // Who writes decimal commas seldom separates cells with them.
-        if (separator != ',') {
+        // Who writes decimal commas seldom separates cells with them, so there any point outweighs these.
+        if (separator != ',' || !point) {
             for (int column : columns.rest) {
-                commaElsewhere |= shows(cell(cells, column), ",", WITH_COMMA);
+                commaUnused |= shows(cell(cells, column), ",", WITH_COMMA);
             }
         }
     }
@@ -119,8 +120,8 @@ final class TableNumbers {
         if (!given.isEmpty()) {
             return given.equals(",");
         }
-        boolean doubt =
-                commaInPosition ? point : cell.contains(".") && (commaElsewhere || (!point && separator != ','));
+        boolean mayBeComma = commaElsewhere || (separator == ',' ? commaUnused && !point : commaUnused || !point);
+        boolean doubt = commaInPosition ? point : cell.contains(".") && mayBeComma;
         return (doubt && EITHER.matcher(cell).matches()) ? null : commaInPosition;
     }
 

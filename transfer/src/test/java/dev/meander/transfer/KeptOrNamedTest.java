@@ -100,6 +100,12 @@ class KeptOrNamedTest {
                 .hasMessageContaining("separated by spaces");
     }
 
+    @Test
+    void aTitleWithNumbersIsNoSignOfSpacesBetweenCells() {
+        assertThatThrownBy(() -> Reading.with("a", "Survey 2026 2027\nnr;breite;laenge\nw1;47°15';11°21'\n"))
+                .hasMessageContaining("there is no id");
+    }
+
     private static String rest(String item) {
         return new String(
                         Reading.with("a", item, "--rest-as-value")

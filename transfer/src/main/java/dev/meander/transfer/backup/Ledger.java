@@ -72,6 +72,8 @@ final class Ledger {
             } else if (epoch(ledger) < lastRecovery()) {
                 saved(put(new BitSet(), number(ledger), lastRecovery()).ifVersion(ledger.version()));
             } else {
+                // Also just after `decide`: only this second entry is sure to follow every drop that the first did not
+                // stop.
                 client.beginRestore(number(ledger));
                 return new Progress(number(ledger), epoch(ledger), done(ledger));
             }
