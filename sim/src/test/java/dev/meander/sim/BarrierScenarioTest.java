@@ -32,9 +32,11 @@ import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.DropStep;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
+import dev.meander.wire.ScanReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,11 +46,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots of disks, within a barrier and without one. Sydney's range is on the early disks, and all else on the late ones. */
@@ -539,20 +541,6 @@ class BarrierScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 10})
     void anExportThatSpansARestoreFails(int secondsApart) {
-        assertExportFailsAcrossRestore(secondsApart, _ -> {});
-    }
-
-    @Test
-    void soDoesOneAfterWhoseRestoreTheHomesHaveTakenWrites() {
-        KnownIssue.shows(
-                "to raise a throwable",
-                () -> assertExportFailsAcrossRestore(0, barrier -> {
-                    script.end(barrier);
-                    stage.populate(100);
-                }));
-    }
-
-    private void assertExportFailsAcrossRestore(int secondsApart, LongConsumer meanwhile) {
         arrange();
         long id = script.begin(LONG_ENOUGH);
         for (Machine machine : stage.cluster.machines) {
@@ -561,26 +549,117 @@ class BarrierScenarioTest {
         }
         script.end(id);
         moveAll();
-        SimClient reader = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(10)));
-        lose(Message::hasScan);
-        Pages<List<Item>> export = reader.client.export(List.of());
-        CompletableFuture<Optional<List<Item>>> first = export.next();
-        stage.world.runFor(SECONDS);
-        reader.loop.pause();
+        StalledExport export = new StalledExport();
+        export.reader.loop.pause();
         restore();
         carefulOperator().recover();
-        meanwhile.accept(id);
-        reader.loop.resume();
 
-        assertThatThrownBy(() -> {
-                    for (var page = first; ; page = export.next()) {
-                        stage.cluster.await("a page", 60, page::isDone);
-                        if (page.join().isEmpty()) {
-                            return;
-                        }
-                    }
-                })
-                .hasMessageContaining("restored during the export");
+        assertThatThrownBy(export::finish).hasMessageContaining("restored during the export");
+    }
+
+    /** The bikes are away while Paris is read, and are then put back. An export may have begun before the snapshots. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void anExportMissesNothingThatARestorePutsBackBehindIt(boolean barrier, boolean beginsFirst) {
+        arrange();
+        Set<Item> before = everything();
+        StalledExport export = beginsFirst ? new StalledExport() : null;
+        Runnable restoreAndWrite = snapshotAtOnce(barrier);
+        moveAll();
+        stage.world.runFor(5 * SECONDS);
+        export = beginsFirst ? export : new StalledExport();
+        export.readAllBut(IN_SYDNEY);
+        restoreAndWrite.run();
+
+        assertThat(export.finish()).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anExportFailsIfARestorePutsBackAheadOfItWhatItHasGiven(boolean barrier) {
+        arrange();
+        Runnable restoreAndWrite = snapshotAtOnce(barrier);
+        moveAll();
+        stage.world.runFor(5 * SECONDS);
+        StalledExport export = new StalledExport();
+        export.readAllBut(IN_PARIS);
+        restoreAndWrite.run();
+
+        assertThatThrownBy(export::finish).hasMessageContaining("restored during the export");
+    }
+
+    @Test
+    void anExportGoesOnThroughABarrierAndARestartOfAllServers() {
+        arrange();
+        Set<Item> before = everything();
+        StalledExport export = new StalledExport();
+        export.readAllBut(IN_SYDNEY);
+        script.end(script.begin(LONG_ENOUGH));
+        moveAll();
+        // There are no snapshots.
+        restore();
+        stage.world.runFor(30 * SECONDS);
+
+        assertThat(export.finish()).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    /** Returns what restores them without a recovery, and then writes to another layer in every home. */
+    private Runnable snapshotAtOnce(boolean barrier) {
+        long id = barrier ? script.begin(LONG_ENOUGH) : 0;
+        Runnable end = barrier ? () -> script.end(id) : () -> {};
+        snapshot(stage.cluster.machines);
+        end.run();
+        return () -> {
+            restore();
+            stage.world.runFor(30 * SECONDS);
+            end.run();
+            IntStream.range(0, 100).forEach(number -> stage.put(new Name("other", "o" + number), LYON));
+        };
+    }
+
+    /** An export of the bikes that has its baseline, and has yet to read the ground. */
+    private final class StalledExport {
+        private final SimClient reader =
+                stage.cluster.addClient(options -> options.withTimeout(Duration.ofMinutes(10)));
+        private final Pages<List<Item>> pages;
+        private final CompletableFuture<Optional<List<Item>>> first;
+
+        StalledExport() {
+            refusePages(_ -> true);
+            pages = reader.client.export(List.of(bike(0).layer()));
+            first = pages.next();
+            stage.world.runFor(SECONDS);
+        }
+
+        private void refusePages(Predicate<ScanReply> refused) {
+            stage.cluster.network.setCensor(message -> {
+                if (message.hasScanReply() && refused.test(message.getScanReply())) {
+                    return message.toBuilder()
+                            .setFailure(Wire.failure(Failure.Code.OVERLOADED, "not yet"))
+                            .build();
+                }
+                return message.getControl().hasOrders() ? Message.getDefaultInstance() : message;
+            });
+        }
+
+        void readAllBut(Key key) {
+            long range = stage.cluster.rangeOf(key).getId();
+            refusePages(page -> page.getRange() == range);
+            stage.world.runFor(30 * SECONDS);
+            reader.loop.pause();
+        }
+
+        List<Item> finish() {
+            reader.loop.resume();
+            List<Item> items = new ArrayList<>();
+            for (var page = first; ; page = pages.next()) {
+                stage.cluster.await("a page", 60, page::isDone);
+                if (page.join().isEmpty()) {
+                    return items;
+                }
+                items.addAll(page.join().get());
+            }
+        }
     }
 
     private void start(Stage formed) {

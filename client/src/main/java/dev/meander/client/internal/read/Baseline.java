@@ -34,7 +34,7 @@ final class Baseline {
     /** The homes that had a wanted item. */
     private final SpanSet holding;
 
-    private record Home(long settled, LongSupplier time, OptionalLong epoch) {}
+    private record Home(long settled, LongSupplier time, OptionalLong epoch, long boot) {}
 
     private Baseline(SortedMap<Key, Home> settled, long items, long wanted, SpanSet holding) {
         this.holding = holding;
@@ -71,9 +71,8 @@ final class Baseline {
                                     new Home(
                                             reply.getSettled(),
                                             ExportTime.of(scope, reply),
-                                            reply.hasEpoch()
-                                                    ? OptionalLong.of(reply.getEpoch())
-                                                    : OptionalLong.empty()));
+                                            reply.hasEpoch() ? OptionalLong.of(reply.getEpoch()) : OptionalLong.empty(),
+                                            reply.getBoot()));
                             items[0] += reply.getItems();
                         },
                         () -> then.accept(new Baseline(settled, items[0], items[layers.isEmpty() ? 0 : 1], holding)))
@@ -104,7 +103,12 @@ final class Baseline {
         return homeOf(homeKey).time.getAsLong();
     }
 
-    /** Whether this key's home has been recovered or restored since, so that its items may have gone back to older versions and places. */
+    /** Whether another process answers for this key's home now. It cannot tell whether it was started on a restored disk. */
+    boolean mayBeOutdatedBy(Key homeKey, LocateReply reply) {
+        return homeOf(homeKey).boot != reply.getBoot();
+    }
+
+    /** Whether this key's home has surely been recovered or restored since. */
     boolean isOutdatedBy(Key homeKey, LocateReply reply) {
         Home then = homeOf(homeKey);
         return reply.hasEpoch()

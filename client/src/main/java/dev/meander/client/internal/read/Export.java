@@ -37,9 +37,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>A {@link HomeWalk} gives the items that have changed since the baseline, but for those names.
  * </ol>
  *
- * An item that step 3 finds unchanged lay in one place throughout step 2, which has therefore given it. Names that
- * do not fit in memory go to the client's scratch folder. Without room there, each of several passes takes a part of them,
- * and reads all the ground for that.
+ * An item that step 3 finds unchanged lay in one place throughout step 2, which has therefore given it. That is not so
+ * if a restore of disks has undone a move. So where another process answers for a home than in step 1, step 3 lists all
+ * its names and gives those that are missing. It fails if step 2 has given one twice.
+ *
+ * <p>Names that do not fit in memory go to the client's scratch folder. Without room there, each of several passes takes a
+ * part of them, and reads all the ground for that.
  */
 public final class Export {
     /** To read so many rows in order costs about as much as to look one up. */
@@ -77,7 +80,7 @@ public final class Export {
             long names = expected(baseline, homes);
             long most = isSieved() ? names : mostNames();
             if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
-                new HomeWalk(scope, baseline, homes, layers, key -> 0, this::isWanted, pages, this::finish).start();
+                new HomeWalk(scope, baseline, homes, layers, null, this::isWanted, pages, this::finish).start();
             } else {
                 pass(baseline, 0, (int) LongMath.divide(names, most, RoundingMode.CEILING));
             }
@@ -120,8 +123,8 @@ public final class Export {
                             baseline,
                             given.load(part),
                             layers,
-                            baseline::versionAt,
-                            name -> isWanted(name) && !given.contains(name),
+                            new HomeWalk.Walked(given, isSieved()),
+                            this::isWanted,
                             pages,
                             next)
                     .start();

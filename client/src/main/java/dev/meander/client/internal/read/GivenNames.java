@@ -84,15 +84,37 @@ final class GivenNames {
 
     boolean contains(ItemName name) {
         int bucket = bucketOf(name);
+        return Arrays.binarySearch(inOrder(bucket), 0, sizes[bucket], hashOf(name)) >= 0;
+    }
+
+    /** Whether some name has been added twice to the buckets of these home keys. */
+    boolean hasRepeatAround(Span homes) {
+        int last = bucketOf(homes.end().cell() - 1);
+        for (int bucket = bucketOf(homes.start().cell()); bucket <= last; bucket++) {
+            long[] hashes = inOrder(bucket);
+            for (int i = 1; i < sizes[bucket]; i++) {
+                if (hashes[i] == hashes[i - 1]) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private long[] inOrder(int bucket) {
         if (!sorted.get(bucket)) {
             sorted.set(bucket);
             Arrays.sort(buckets[bucket], 0, sizes[bucket]);
         }
-        return Arrays.binarySearch(buckets[bucket], 0, sizes[bucket], hashOf(name)) >= 0;
+        return buckets[bucket];
     }
 
     private int bucketOf(ItemName name) {
-        return (int) ((name.homeKey().cell() - start) / bucketWidth);
+        return bucketOf(name.homeKey().cell());
+    }
+
+    private int bucketOf(long homeCell) {
+        return (int) ((homeCell - start) / bucketWidth);
     }
 
     private long hashOf(ItemName name) {

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks some homes, a few at a time and each in key order, and reads the items that they list. A name has one home key, so the walk meets it once
@@ -37,14 +37,24 @@ final class HomeWalk {
 
     private static final int MAX_GETS = 16;
 
-    /** @param after the last name listed, if a page has ended among the names of the first key */
-    private record Rest(Span span, ByteString after) {}
+    /**
+     * What a walk of the ground has given since the baseline.
+     *
+     * @param sieved whether it left rows out on purpose
+     */
+    record Walked(GivenNames given, boolean sieved) {}
+
+    /**
+     * @param after the last name listed, if a page has ended among the names of the first key
+     * @param whole whether the names that have not changed since the baseline are listed too
+     */
+    private record Rest(Span span, ByteString after, boolean whole) {}
 
     private record Moved(ItemName name, LongSupplier time) {}
 
     private final Scope scope;
     private final Baseline baseline;
-    private final ToLongFunction<Key> since;
+    private final @Nullable Walked walked;
     private final Predicate<ItemName> wanted;
     private final Runnable onEnd;
     private final Set<String> layers;
@@ -60,25 +70,25 @@ final class HomeWalk {
 
     /**
      * @param layers of all that is {@code wanted}, or empty
-     * @param since for a home key, the version up to which items are left out
+     * @param walked if any, its items are left out
      */
     HomeWalk(
             Scope scope,
             Baseline baseline,
             Span homes,
             Set<String> layers,
-            ToLongFunction<Key> since,
+            @Nullable Walked walked,
             Predicate<ItemName> wanted,
             PageQueue<List<Item>> pages,
             Runnable onEnd) {
         this.scope = scope;
         this.baseline = baseline;
         this.layers = toName(scope, layers);
-        this.since = since;
+        this.walked = walked;
         this.wanted = wanted;
         baseline.wantedIn(homes).stream()
                 .flatMap(span -> HomeTour.cut(span, scope.cluster.map).stream())
-                .forEach(span -> unlisted.add(new Rest(span, ByteString.EMPTY)));
+                .forEach(span -> unlisted.add(new Rest(span, ByteString.EMPTY, walked == null)));
         this.pages = pages;
         this.onEnd = onEnd;
     }
@@ -120,7 +130,7 @@ final class HomeWalk {
             LocateRequest request = LocateRequest.newBuilder()
                     .setFrom(Wire.of(from))
                     .setAfter(rest.after)
-                    .setSince(since.applyAsLong(from))
+                    .setSince(rest.whole ? 0 : baseline.versionAt(from))
                     .addAllOnlyLayers(layers)
                     .build();
             new Locate(scope, from, request, reply -> located(rest, reply)).resume();
@@ -131,14 +141,23 @@ final class HomeWalk {
         if (!Locate.leadsOn(scope, rest.span.start(), rest.after, reply)) {
             return;
         }
-        if (baseline.isOutdatedBy(rest.span.start(), reply)) {
+        Key from = rest.span.start();
+        Key next = Key.min(Wire.key(reply.getNext()), rest.span.end());
+        if (baseline.isOutdatedBy(from, reply)
+                || (walked != null && rest.whole && walked.given.hasRepeatAround(new Span(from, next)))) {
             scope.fail(Errors.onLoop(
                     ErrorCode.UNAVAILABLE, "the cluster was recovered or restored during the export; start it again"));
             return;
         }
-        Span left = new Span(Wire.key(reply.getNext()), rest.span.end());
+        if (walked != null && !walked.sieved && !rest.whole && baseline.mayBeOutdatedBy(from, reply)) {
+            unlisted.addFirst(new Rest(rest.span, rest.after, true));
+            locates--;
+            advance();
+            return;
+        }
+        Span left = new Span(next, rest.span.end());
         if (!left.isEmpty()) {
-            unlisted.addFirst(new Rest(left, reply.getAfter()));
+            unlisted.addFirst(new Rest(left, reply.getAfter(), rest.whole));
         }
         scope.renew();
         LongSupplier time = ExportTime.of(scope, reply);
@@ -167,7 +186,9 @@ final class HomeWalk {
     }
 
     private boolean isWanted(ItemName name, Rest rest) {
-        return rest.span.contains(name.homeKey()) && wanted.test(name);
+        return rest.span.contains(name.homeKey())
+                && wanted.test(name)
+                && (walked == null || !walked.given.contains(name));
     }
 
     private final class PageFetch extends Fetch {

@@ -185,7 +185,9 @@ public final class LocateService {
             Key end = home.span().end();
             LocateReply.Builder found = LocateReply.newBuilder().setTimeMs(time.orElse(0));
             if (name == null) {
-                found.setEpoch(Ids.epochOf(home.descriptor().getGeneration())).setHighest(state.highestVersion());
+                found.setEpoch(Ids.epochOf(home.descriptor().getGeneration()))
+                        .setHighest(state.highestVersion())
+                        .setBoot(replicas.rollback.boot());
             }
             if (name != null) {
                 HomeRow row = state.table().get(name);
