@@ -8,6 +8,8 @@
 
 **Fix.** With `<`, `<=`, `>` and `>=`, a value that reads as a number or a boolean is only that. Leading zeros still make a text too, as in `zip>01000`. Comparing texts of digits as numbers was the other option. It would need a new comparison on the servers and in the index, and would still surprise someone whose texts are version numbers.
 
+A cursor's fingerprint was taken of the compiled conditions, so my first version refused the cursors that 0.5.0 had given for `battery>30`. A model that rolled a real cluster found that. A filter now keeps the form with all readings for its fingerprint.
+
 **Cost.** A program that orders texts by an unquoted number must add quotes. Servers make one comparison where they made two.
 
-**Test.** `FieldsTest.aNumberIsNeitherAboveNorBelowAText`. The judge of `meander check` has the new rule.
+**Test.** `FieldsTest.aNumberIsNeitherAboveNorBelowAText` and `storedCursorsStillKnowTheirConditions`. The judge of `meander check` has the new rule.

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /**
  * A condition as people write it, such as {@code battery>30}.
  *
- * @param readings the right side as each type that it can be read as
+ * @param readings the right side as each type that it can be read as. The last is {@link FieldValues#guess}'s, unless it is quoted.
  */
 record ConditionText(String field, Operator operator, List<Object> readings) {
     private static final Pattern PARTS = Pattern.compile("([^=!<>]*)(<=|>=|!=|=|<|>)(.*)", Pattern.DOTALL);
@@ -30,6 +30,16 @@ record ConditionText(String field, Operator operator, List<Object> readings) {
         return new ConditionText(parts.group(1), operator, readings(operator, parts.group(3)));
     }
 
+    /** The readings that count. As a text, 30 would come before "4" and "unknown". */
+    List<Object> tested() {
+        Object guess = readings.get(readings.size() - 1);
+        return orders(operator) && !(guess instanceof String) ? List.of(guess) : readings;
+    }
+
+    private static boolean orders(Operator operator) {
+        return operator != Operator.EQUAL && operator != Operator.NOT_EQUAL;
+    }
+
     private static List<Object> readings(Operator operator, String side) {
         String quoted = FieldValues.unquoted(side);
         if (quoted != null) {
@@ -39,20 +49,18 @@ record ConditionText(String field, Operator operator, List<Object> readings) {
             return List.of(quoted);
         }
         checkUnquoted(side);
-        boolean orders = operator != Operator.EQUAL && operator != Operator.NOT_EQUAL;
-        Object guess = orders ? FieldValues.guess(side) : side;
-        if (!(guess instanceof String)) {
-            // As a text, 30 would come before "4" and "unknown".
-            return List.of(guess);
-        }
         if (side.equalsIgnoreCase("true") || side.equalsIgnoreCase("false")) {
-            return List.of(side, Boolean.valueOf(side));
+            return with(side, Boolean.valueOf(side));
         }
         try {
-            return FieldValues.isNumber(side) ? List.of(side, FieldValues.number(side)) : List.of(side);
+            return FieldValues.isNumber(side) ? with(side, FieldValues.number(side)) : List.of(side);
         } catch (IllegalArgumentException noFieldHoldsIt) {
-            return List.of(side);
+            return List.of(orders(operator) ? FieldValues.guess(side) : side);
         }
+    }
+
+    private static List<Object> with(String side, Object other) {
+        return FieldValues.guess(side) instanceof String ? List.of(other, side) : List.of(side, other);
     }
 
     private static void checkUnquoted(String side) {

@@ -23,7 +23,7 @@ public final class Filter {
     public static final int MAX_COMPARISONS = 256;
 
     /** Has no conditions, so every item matches. */
-    public static final Filter ALL = new Filter(new byte[0], 0);
+    public static final Filter ALL = new Filter(new byte[0], ByteString.EMPTY, 0);
 
     /** Matches every item that has a field or a deadline. It is one byte, and takes no further condition. */
     public static final Filter ANY_ATTRIBUTE = new Filter();
@@ -120,6 +120,7 @@ public final class Filter {
     }
 
     private final byte[] bytes;
+    private final ByteString identity;
     private final Comparison[] comparisons;
 
     /** How many have been added with {@code and}. */
@@ -127,11 +128,13 @@ public final class Filter {
 
     private Filter() {
         this.bytes = new byte[] {-1};
+        this.identity = ByteString.copyFrom(bytes);
         this.comparisons = new Comparison[0];
         this.conditions = 0;
     }
 
-    private Filter(byte[] bytes, int conditions) {
+    private Filter(byte[] bytes, ByteString identity, int conditions) {
+        this.identity = identity;
         this.bytes = bytes;
         this.conditions = conditions;
         List<Comparison> linked = new ArrayList<>();
@@ -147,7 +150,7 @@ public final class Filter {
     public static Filter of(ByteString wire) {
         return wire.isEmpty()
                 ? ALL
-                : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : new Filter(wire.toByteArray(), 0);
+                : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : new Filter(wire.toByteArray(), wire, 0);
     }
 
     /**
@@ -156,12 +159,17 @@ public final class Filter {
      */
     public Filter and(String condition) {
         ConditionText text = ConditionText.parse(condition);
-        // The readings differ in type, so the one of the field's type decides: the others meet !=, and nothing else.
-        return and(Clause.group(
+        Clause whole = clauseOf(text, text.readings());
+        return and(text.tested().equals(text.readings()) ? whole : clauseOf(text, text.tested()), whole);
+    }
+
+    /** The readings differ in type, so the one of the field's type decides: the others meet !=, and nothing else. */
+    private static Clause clauseOf(ConditionText text, List<Object> readings) {
+        return Clause.group(
                 text.operator() == Operator.NOT_EQUAL ? ALL_OF : ANY_OF,
-                text.readings().stream()
+                readings.stream()
                         .map(reading -> Clause.comparison(text.field(), text.operator(), reading))
-                        .toList()));
+                        .toList());
     }
 
     /** With a condition whose value has only its own type. */
@@ -175,14 +183,26 @@ public final class Filter {
     }
 
     private Filter and(Clause clause) {
+        return and(clause, clause);
+    }
+
+    private Filter and(Clause clause, Clause withAllReadings) {
         if (conditions == MAX_CONDITIONS) {
             throw new TooLargeException("a call has at most " + MAX_CONDITIONS + " conditions");
         }
-        return new Filter(toWire().concat(clause.within(ALL_OF)).toByteArray(), conditions + 1);
+        return new Filter(
+                toWire().concat(clause.within(ALL_OF)).toByteArray(),
+                identity.concat(withAllReadings.within(ALL_OF)),
+                conditions + 1);
     }
 
     public boolean isEmpty() {
         return bytes.length == 0;
+    }
+
+    /** What a cursor knows its conditions by, in every release: they have all their readings, tested or not. */
+    public ByteString identity() {
+        return identity;
     }
 
     public ByteString toWire() {

@@ -246,6 +246,18 @@ class FieldsTest {
                 .noneMatch(FieldValues::keepsAllDigits);
     }
 
+    /** The bytes are those that release 0.5.0 put into its cursors' fingerprints. */
+    @Test
+    void storedCursorsStillKnowTheirConditions() {
+        Filter filter =
+                Filter.ALL.and("b>30").and("z=01").and("f!=True").and("n=2").andCql("x = 1", List.of());
+
+        assertThat(filter.identity())
+                .isEqualTo(
+                        ByteString.fromHex(
+                                "40040162223330040162031e00424000017a03010000017a223031420101660101016624547275654000016e213200016e03020042000178030100"));
+    }
+
     @Test
     void aNumberIsNeitherAboveNorBelowAText() {
         for (String text : List.of("unknown", "4", "100", "30", "")) {

@@ -88,7 +88,7 @@ public final class SearchSpec {
                 .setLat(centre.lat())
                 .setLon(centre.lon())
                 .addAllLayers(criteria.layers.stream().sorted().toList())
-                .setWhere(criteria.where.toWire());
+                .setWhere(criteria.where.identity());
         return Hashing.farmHashFingerprint64()
                 .hashBytes(request.build().toByteArray())
                 .asLong();
