@@ -43,7 +43,7 @@ argument is in the comment of the package `server.rollback`.
   a second, they go to all, or the gate would stop writes that the quorum of the cluster allows.
 - **The sample drew all gossip.** As first landed, a recorder's acknowledgement made it a contact for the quorum's gossip, for good. Among 255 idle servers the control leader then got 48 such calls a second, not 6, and
   `SlowControlScenarioTest` failed. Acknowledgements now make no contact, and servers that are kept for the control range are no recorders.
-  Two attempts to test the first change by itself, among 150 idle servers, passed without it too, and were dropped: it only takes the 15 busiest from about 2.3 times the mean to 1.8.
+  Two attempts to test the first change by itself, among 150 idle servers, passed without it too, and were dropped: it only takes the 15 busiest from about 2.3 times the mean to 1.8. `RollbackCostScenarioTest` now looks at the contacts themselves.
 - **A leader that reaches too few servers itself** still has a quorum at second hand, and used to serve. It now hands over to its partner after 2 s.
 - **Only servers that the disk knew count as answering.** This came from trying to refute the rule, not from a test. A recorder that is replaced by an empty disk would otherwise turn a silent quorum into a minority.
 - **A server that stops in good order parts from all its voters.** We first meant to let its last count confirm the disk outright. But a copy of a stopped disk is the commonest backup, and three servers would then pass it after two of them had gone on.

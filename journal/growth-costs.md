@@ -84,6 +84,7 @@ The model's copies are instant, so those rounds show only how many copies the pl
 
 Peers are priced, not capped. Repairs and crowds choose servers without counting them. A test on the four small cities of `PlannerTest`, with 30 and 150 servers and a tenth
 added to each, was meant to hold the growth of mean peers under a fifth. It **failed both ways**, with 8.7 to 11.5 before and 8.4 to 10.6 after, and was not kept. Probably, where more servers share one city, searches gain enough to pay for more peers. That was not checked.
+It has since been written again, as an expected failure. With a million items a server, it gives 10.2 to 13.4.
 
 ## 400 servers and 37,000 ranges
 

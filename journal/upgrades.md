@@ -122,4 +122,4 @@ kill. Backups of the last two restored, with their fields and deadlines.
 **`check/roll/run` could not build its second release.** `patch` had put two hunks in wrong places, since its default fuzz ignores all of a one-line context. A dry run therefore still passed. The script now allows no fuzz, and ran to its end in 13 minutes.
 
 **The archive of 0.5.0** at first had no write that was only in the log. A server that records a history saves its clock's ceiling every ten ticks, and that is a whole checkpoint, whatever `checkpoint.ms` says. `SampleFolder` lengthens the tick for its last writes.
-The archive is of one server without credentials, so it holds no pair report and no grant.
+The archive is of one server without credentials, so it holds no pair report and no grant. So there is a second, of six servers. Its first try held no pair in force, since the servers were killed 5 s after their last write.

@@ -24,4 +24,4 @@ An export that is killed with SIGKILL leaves its `.partial` file, also in a cont
 
 ## Test
 
-`WholeFileTest`. The twins have no test of their own.
+`WholeFileTest`. `LauncherCacheTest` has the launcher's twin. That of `recover` has no test of its own.

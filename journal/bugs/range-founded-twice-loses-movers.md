@@ -25,4 +25,4 @@ None.
 ## Test
 
 `SnapshotMoversScenarioTest.anItemIsSetBackThoughItsNewPlaceIsFoundedTwice` and `aRangeThatIsFoundedTwiceTellsOfTheCopyThatWasLostFirst`.
-The second checks the records of drops, and not what becomes of a drop's items. No test covers a home's mark. On real processes, 3 of 3 runs set all 20 items back.
+The second checks the records of drops, and not what becomes of a drop's items. `soDoesAHomeThatHasBeenMendedInBetween` covers a home's mark. On real processes, 3 of 3 runs set all 20 items back.

@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,15 @@ class LauncherCacheTest {
     void aLargeMachineMakesACacheThatSuitsSmallHeaps() throws IOException, InterruptedException {
         Launcher.run(dir, "MEANDER_OPTS='-XX:MaxRAM=200g -XX:+PrintCommandLineFlags' ./meander get")
                 .exits(Exit.INVALID, "-XX:+UseCompressedOops");
+    }
+
+    /** As in containers that share the folder. */
+    @Test
+    void theUnfinishedCacheOfAnotherCommandWithTheSamePidIsLeftAlone() throws IOException, InterruptedException {
+        Run run = Launcher.run(dir, "echo $$; echo other >classes.aot.$$; exec ./meander get");
+        run.exits(Exit.INVALID, "For more: meander");
+        assertThat(dir.resolve("classes.aot." + run.out().lines().findFirst().orElseThrow()))
+                .hasContent("other");
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import dev.meander.placement.ClusterState.Room;
 import dev.meander.placement.ClusterState.ServerState;
 import dev.meander.placement.ModelCluster.Range;
 import dev.meander.protocol.Wire;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Server;
@@ -811,5 +812,38 @@ class PlannerTest {
         cluster.addServer("a");
         Supplier<Plan> round = cluster.nextRound();
         assertThat(round.get().orders()).isNotEmpty().isEqualTo(round.get().orders());
+    }
+
+    /** A restart disturbs a server's peers. */
+    @Test
+    void aServerHasHardlyMorePeersWhereFiveTimesAsManyShareTheCities() {
+        double growth = meanPeers(150) / meanPeers(30);
+        KnownIssue.shows(
+                "growth of peers",
+                () -> assertThat(growth).as("growth of peers").isLessThan(1.2));
+    }
+
+    /** After a tenth more have been added. */
+    private static double meanPeers(int servers) {
+        ModelCluster cluster = started(POLICY, "abc".repeat(servers / 3));
+        for (int share = 16; share >= 1; share /= 2) {
+            cluster.setItems(servers * 1_000_000L / share);
+            cluster.settle(ROUNDS);
+        }
+        for (int i = 0; i < servers / 10; i++) {
+            cluster.addServer(Character.toString('a' + i % 3));
+        }
+        rest(cluster);
+        Map<Long, Set<Long>> sharing = new HashMap<>();
+        for (Span span : List.of(Span.GROUND, Span.HOMES)) {
+            cluster.ranges(span)
+                    .forEach(range -> range.nodes()
+                            .forEach(node -> sharing.computeIfAbsent(node, _ -> new HashSet<>())
+                                    .addAll(range.nodes())));
+        }
+        return sharing.values().stream()
+                .mapToInt(nodes -> nodes.size() - 1)
+                .average()
+                .orElseThrow();
     }
 }

@@ -143,6 +143,27 @@ class BulkInsertScenarioTest {
         Stage stage = new Stage(1, 3, Map.of());
         List<Outcome> first = load(stage, 40);
         stage.cluster.await("the first outcomes", 10, () -> !first.isEmpty());
+
+        assertThat(loadWithAFirstTryInDoubt(stage)).allMatch(outcome -> outcome.saved() && outcome.existed());
+        stage.finish();
+    }
+
+    @Test
+    void soDoesOneWhoseItemHasHadAnotherWriteInDoubt() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.cluster.network.setCensor(message ->
+                message.hasWriteReply() ? message.toBuilder().setCall(0).build() : message);
+        assertThat(stage.client.writeNow(puts(stage, 0, 1).getFirst()).saved()).isFalse();
+
+        List<Outcome> outcomes = loadWithAFirstTryInDoubt(stage);
+        KnownIssue.shows(
+                "may have writes in doubt",
+                () -> assertThat(outcomes)
+                        .allSatisfy(outcome -> assertThat(outcome.error()).isNull()));
+        stage.finish();
+    }
+
+    private static List<Outcome> loadWithAFirstTryInDoubt(Stage stage) {
         Set<Long> doubted = new HashSet<>();
         stage.cluster.network.setCensor(message -> message.getFailure().getCode() == Failure.Code.STALE_STAMP
                         && doubted.isEmpty()
@@ -155,8 +176,7 @@ class BulkInsertScenarioTest {
         stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
 
         assertThat(doubted).hasSize(1);
-        assertThat(outcomes).allMatch(outcome -> outcome.saved() && outcome.existed());
-        stage.finish();
+        return outcomes;
     }
 
     /** After a batch in doubt, the importer would write every row singly for a while. */

@@ -111,7 +111,7 @@ class PartingScenarioTest {
     @Test
     void norIsOneThatHadJustGivenItUp() {
         MeanderException error = errorWithThreeOfFiveHolders(0);
-        KnownIssue.shows("MeanderException", () -> assertThat(error).isNull());
+        KnownIssue.shows("no more than half", () -> assertThat(error).isNull());
     }
 
     private static @Nullable MeanderException errorWithThreeOfFiveHolders(long nanosSinceTheSixthLeft) {

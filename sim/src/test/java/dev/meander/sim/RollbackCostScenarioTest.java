@@ -4,7 +4,10 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.meander.geo.Span;
+import dev.meander.server.lease.MembershipLease;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Computer;
@@ -20,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /** What it costs to find out old copies of disks must not grow with the cluster. */
@@ -68,6 +72,42 @@ class RollbackCostScenarioTest {
         assertThat(voters).hasSizeLessThan(24);
         assertThat(changed).isEqualTo(voters);
         assertThat(greeted).hasSizeLessThan(12);
+    }
+
+    /** Every server reports to the same recorders, which would otherwise draw the gossip of all. */
+    @Test
+    void aRecordersAcknowledgementDoesNotMakeItAContact() {
+        Stage stage = loaded(30);
+        Map<Computer, Long> ids = stage.cluster.machines.stream()
+                .collect(Collectors.toMap(
+                        machine -> machine.computer,
+                        machine -> machine.host().self().getId()));
+        SetMultimap<Computer, Long> acknowledged = HashMultimap.create();
+        SetMultimap<Computer, Long> otherwiseHeard = HashMultimap.create();
+        stage.cluster.machines.forEach(machine -> otherwiseHeard.putAll(machine.computer, contactsOf(machine)));
+        stage.cluster.network.tap((from, to, message) -> {
+            if (ids.containsKey(from)) {
+                (message.getPeer().getPairReportHeard() != 0 ? acknowledged : otherwiseHeard).put(to, ids.get(from));
+            }
+        });
+        stage.cluster
+                .holders(stage.cluster.rangeOf(Span.HOMES.start()))
+                .getFirst()
+                .stop(true);
+        IntStream.range(0, 20).forEach(number -> stage.put(bike(number), Town.onEarth(stage.world)));
+        stage.world.runFor(SECONDS);
+
+        otherwiseHeard.forEach(acknowledged::remove);
+        assertThat(acknowledged.values()).isNotEmpty();
+        assertThat(stage.cluster.running())
+                .allSatisfy(machine ->
+                        assertThat(contactsOf(machine)).noneMatch(acknowledged.get(machine.computer)::contains));
+    }
+
+    private static List<Long> contactsOf(Machine machine) {
+        return FieldSupport.extraction()
+                .fieldValue("replicas.membership", MembershipLease.class, machine.node())
+                .contacts(machine.loop().nanos());
     }
 
     private static double hearsayBytesOfAWrite(int servers) {

@@ -27,6 +27,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.Message;
 import dev.meander.wire.OrderBatch;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply;
@@ -486,10 +487,52 @@ class SnapshotMoversScenarioTest {
         });
     }
 
-    /** The run is interrupted before it mends anything, and two servers of the key's new range lose their disks. */
+    /** Mending raises a home's mark, which would then stand for versions that the lost copy never had. */
+    @Test
+    void soDoesAHomeThatHasBeenMendedInBetween() {
+        arrange(true);
+        long newest = everything().values().stream()
+                .mapToLong(hit -> hit.item().version())
+                .max()
+                .orElseThrow();
+        snapshot(early);
+        moveAll();
+        restore();
+        List<RangeMeta> metas = new ArrayList<>();
+        List<Message> releases = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            boolean release =
+                    message.getRecovery().hasHold() && !message.getRecovery().getHold();
+            return release && releases.add(message) ? Message.getDefaultInstance() : message;
+        });
+        Operator.Run run = new Operator(stage.cluster).begin(true);
+        stage.cluster.await("the mends", 120, () -> !releases.isEmpty());
+        interruptAndLose(run, Span.HOMES.start());
+        stage.cluster.network.setCensor(message -> {
+            RecoveryReply reply = message.getRecoveryReply();
+            if (reply.hasMeta() && Wire.span(reply.getRange().getRange()).contains(Span.HOMES.start())) {
+                metas.add(reply.getMeta());
+            }
+            return message;
+        });
+
+        new Operator(stage.cluster).recover();
+
+        assertThat(metas).isNotEmpty().allSatisfy(meta -> {
+            assertThat(meta.getMark()).isGreaterThan(newest);
+            assertThat(meta.getMarkWhenLost()).isBetween(1L, newest);
+        });
+    }
+
+    /** The run is interrupted before it mends anything. */
     private void loseWhatARecoveryFounds(Key key) {
         Operator.Run run = new Operator(stage.cluster).begin(true);
         stage.cluster.await("the new ranges", 120, () -> run.hasSaid("Holding writes"));
+        interruptAndLose(run, key);
+    }
+
+    /** Two servers of the key's new range lose their disks. */
+    private void interruptAndLose(Operator.Run run, Key key) {
         run.interrupt();
         stage.world.runFor(6 * SECONDS);
         assertThat(stage.cluster.rangeOf(key).getRevived()).isTrue();
