@@ -16,6 +16,9 @@ That made the fingerprint of the recorders, the open pairs, their ageing and the
 | Apply the rule only where no peer ran throughout | Too little. If B had been away, and C is cut off and not without power, C's word is at first hand. The simulator lost writes that way on 6 and 12 servers. |
 | Apply it always | Too much: no server could restart beside a dead zone. So it is waived if a peer ran throughout and another holder of the own zone serves. |
 
+Seed 464 then showed a wait that the cluster's word had covered up. A server without replicas had missed the last seconds before a loss of power, and counted against the peers' majority, though a dead one does not.
+Now neither does (`RollbackDetectorTest.aSpareThatMissedTheEndCountsNoMoreThanADeadOne`).
+
 **Cost.** These outages healed, and now need one `vouch --all`. Each leaves some server dead; if all return, nothing waits.
 
 | Outage | Servers, in the simulator |

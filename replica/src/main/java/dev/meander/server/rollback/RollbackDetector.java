@@ -685,20 +685,24 @@ public final class RollbackDetector {
     }
 
     private boolean rulesOutLaterWrites(DiskPeers peers, Map<Long, Testimony> current, boolean firstHand) {
-        return peersRuleOutLaterWrites(peers, current.values(), firstHand)
+        return peersRuleOutLaterWrites(peers, current, firstHand)
                 && !zonesMayHaveGoneOn(peers, current.keySet(), firstHand);
     }
 
     /** Whether peers saw this disk to its end, and know that the silent voters had parted from it or stopped with it. */
-    private boolean peersRuleOutLaterWrites(DiskPeers peers, Collection<Testimony> current, boolean firstHand) {
-        // A server that has long been dead, and holds nothing, is not missed.
+    private boolean peersRuleOutLaterWrites(DiskPeers peers, Map<Long, Testimony> current, boolean firstHand) {
+        // A server that holds nothing is not missed, whether it is dead or was only away at the time.
         long counted = peers.all().stream()
                 .filter(node -> voters.contains(node)
-                        || testimonies.containsKey(node)
+                        || current.containsKey(node)
                         || owner.holders().members().contains(node))
                 .count();
         return ((firstHand || 2L * current.size() > counted) && hadPartedFrom(unheard))
-                || 2 * current.stream().filter(RollbackDetector::stoppedWithIt).count() > counted;
+                || 2
+                                * current.values().stream()
+                                        .filter(RollbackDetector::stoppedWithIt)
+                                        .count()
+                        > counted;
     }
 
     /** Whether this may be no outage of several zones, but the restore of a zone that had gone on with those that are away. */

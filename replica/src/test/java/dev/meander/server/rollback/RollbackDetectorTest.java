@@ -6,6 +6,7 @@ import static dev.meander.wire.DiskState.Verdict.WAITING;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.meander.protocol.Ids;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.server.config.Settings;
@@ -54,6 +55,9 @@ class RollbackDetectorTest {
         boolean full;
         /** It shares no range with the others. */
         boolean stranger;
+
+        /** It holds nothing, and only watches. */
+        boolean spare;
 
         /** With none, only what peers can tell counts. */
         ClusterQuorum holders = NO_HOLDERS;
@@ -144,7 +148,8 @@ class RollbackDetectorTest {
             servers.stream()
                     .filter(other -> other.id != id && !stranger && !other.stranger)
                     .forEach(other -> others.add(other.id));
-            return new DiskPeers(others, Set.of(), List.of());
+            Set<Long> watchers = Sets.filter(others, node -> spare || servers.get(node.intValue()).spare);
+            return new DiskPeers(Sets.difference(others, watchers), watchers, List.of());
         }
 
         @Override
@@ -349,6 +354,19 @@ class RollbackDetectorTest {
         assertThat(first.verdict()).isEqualTo(WAITING);
         servers.get(3).restart();
         run(1);
+        assertThat(first.verdict()).isEqualTo(CONFIRMED);
+    }
+
+    @Test
+    void aSpareThatMissedTheEndCountsNoMoreThanADeadOne() {
+        Server first = cluster(5);
+        Server spare = servers.getLast();
+        spare.spare = true;
+        spare.running = false;
+        run(10);
+        servers.get(3).running = false;
+        List.of(first, servers.get(1), servers.get(2), spare).forEach(Server::restart);
+        run(10);
         assertThat(first.verdict()).isEqualTo(CONFIRMED);
     }
 
