@@ -117,6 +117,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Starting without a dead peer](dead-peers.md) | Two servers may not go on alone until the cluster has recorded that, so the cluster can confirm a disk whose peers cannot. |
 | [The fault model](fault-model.md) | For each case outside the promises, the two histories that no server can tell apart, and the attempts to refute that. |
 | [A plan, and unsure rows](recovery-plan-and-unsure-rows.md) | The only consent to a loss is a plan's code, and doubtful rows go to a file. |
+| [Recovery trusts only what is committed](recovery-trusts-only-what-is-committed.md) | A lagging or deposed copy of a home changes the ground only with proof that its write was committed, and not overtaken. |
 | [A recovery costs what was lost](recovery-costs-what-was-lost.md) | Servers filter the rows, and one home is held at a time. |
 | [A barrier for disk snapshots](snapshot-barrier.md) | Writes pause while the snapshots are taken. Any other set of restored disks is a salvage. |
 

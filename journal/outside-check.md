@@ -545,6 +545,6 @@ A Java write now ends when the client completes it. The limit is the same, and t
 | 9301770 | [A cold part outlasts a short timeout](bugs/a-cold-part-outlasts-a-short-timeout.md) |
 | 9302281 | [Cold ranges are searched one by one](bugs/cold-ranges-are-searched-one-by-one.md) |
 | 9302397 | [An emptied server still counts](bugs/an-emptied-server-still-counts.md) |
-| 9308440 | A feed was `unavailable` after the faults had ended. Not traced. |
-| 9308840 | The cluster version rose while the roster listed a server of the old build. That server had lost its disk, and had yet to join again. Not traced further. |
-| 9309513 | A call was `unavailable` under rebalancing alone: "the range is not on this server". Not traced. |
+| 9308440 | A feed was `unavailable` after the faults had ended. [Traced later](bugs/a-feeds-first-call-outlasted-a-short-timeout.md). |
+| 9308840 | The cluster version rose while the roster listed a server of the old build. That server had lost its disk, and had yet to join again. [Traced later](bugs/upgrade-passed-over-a-new-server.md). |
+| 9309513 | A call was `unavailable` under rebalancing alone: "the range is not on this server". [Traced later](bugs/a-fetch-pushed-out-its-own-first-key.md). |
