@@ -20,6 +20,8 @@ A cursor has the time of the last record that its ranges had. Each range keeps i
 
 A cursor may also be ahead of the restored clocks. It was then `unavailable` until they caught up. A leader that has heard a quorum since the request came now ends it.
 
+A cursor that is given an area forgets its record. A model testing the fix found that a gateway of 0.5.0 kept it, which ended a good cursor. So the cursor also says whether the record is of all ground (`FeedCursorTest`).
+
 | Other way, on paper | Verdict |
 |---|---|
 | A new timeline at each leap of the clock | Processes that restart on running machines do not leap. And the cursor's own timeline is in the copies. |

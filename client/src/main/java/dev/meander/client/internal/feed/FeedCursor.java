@@ -47,7 +47,8 @@ final class FeedCursor {
     }
 
     static String text(FeedPosition position) {
-        byte[] body = position.toByteArray();
+        boolean ofAllGround = position.getLastRecord() != 0 && position.getArea() == 0;
+        byte[] body = (ofAllGround ? position.toBuilder().setOfAllGround(true).build() : position).toByteArray();
         ByteBuffer bytes = ByteBuffer.allocate(HEAD_BYTES + body.length)
                 .put(FORMAT)
                 .putInt(checksum(body))
@@ -91,7 +92,8 @@ final class FeedCursor {
             throw Checks.invalid("the cursor is of another slice");
         }
         return given.toBuilder()
-                .setLastRecord(given.getArea() == wanted.getArea() ? given.getLastRecord() : 0)
+                .clearOfAllGround()
+                .setLastRecord(given.getOfAllGround() && wanted.getArea() != 0 ? 0 : given.getLastRecord())
                 .setArea(wanted.getArea())
                 .setSlice(wanted.getSlice());
     }
