@@ -12,3 +12,5 @@ only if the ground would remember a delete (`Reconciler.mayBeDeleted`). The firs
 **Cost.** An item that was not deleted now waits in the file for the operator, where it used to be served. `LoanScenarioTest` and `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs` had required the guess, and now require the file.
 
 **Test.** `DoubtfulRowsScenarioTest.anOldCopyLendsNoRowWhoseDeleteABadBlockOfItsHomeMayHide` and `anOldHomeBringsNoDeletedItemBack`.
+
+**The simulator's rule.** Seed 1639 on 7befb089 failed as "copy not used". The item's home and ground had both been revived, the ground's best copy had a bad block there, and the item's last row went to the file, as this fix intends. The rule still demanded that it be served. It now also accepts exactly that row in the file, and only at keys that the disaster damaged.

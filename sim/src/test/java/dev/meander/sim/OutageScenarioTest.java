@@ -141,12 +141,21 @@ class OutageScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 6, 2", "2, 6, 1", "3, 9, 2", "4, 12, 2"})
+    @CsvSource({"2, 6, 1", "3, 9, 2", "4, 12, 2"})
     void allLosePowerWhileOneRestartsAndAnotherStaysDead(long seed, int servers, int zoneOfTheDead) {
         start(seed, servers);
         losePower(zone(2).subList(0, 1), 5000);
         losePower(stage.cluster.running(), 0);
         assertServesWithout(List.of(zone(zoneOfTheDead).get(1)));
+    }
+
+    /** No server of that zone saw the end, as if it had been out while the two others were copied. */
+    @Test
+    void thatNeedsOneVouchIfTheTwoAreAWholeZone() {
+        start(1, 6);
+        losePower(zone(2).subList(0, 1), 5000);
+        losePower(stage.cluster.running(), 0);
+        assertOneVouchServesWithout(List.of(zone(2).get(1)));
     }
 
     @ParameterizedTest

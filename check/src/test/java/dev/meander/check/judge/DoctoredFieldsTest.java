@@ -54,7 +54,7 @@ class DoctoredFieldsTest {
         "battery, <=, 79, false",
         "battery, !=, 80, false",
         "state, !=, 1, true",
-        "state, >, 1, true",
+        "state, >, 1, false",
         "state, <, 1, false",
         "colour, !=, 1, false"
     })

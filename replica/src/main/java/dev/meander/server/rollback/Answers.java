@@ -51,20 +51,14 @@ final class Answers {
         return !others.isEmpty() && Collections.disjoint(others, serving);
     }
 
-    /**
-     * The other zones that were out before this disk stopped: some of these peers answer there, and none has a current
-     * sighting. One such peer beside a silent one shows only that it was down itself.
-     */
+    /** The other zones in which some of these peers answer, and none has a current sighting. */
     Set<String> zonesThatMissedTheEnd(Set<Long> peers, Set<Long> current) {
-        Set<String> withSilentPeers =
-                Sets.difference(peers, answering).stream().map(this::zoneOf).collect(toSet());
         return peers.stream()
                 .filter(node -> answering.contains(node) && !ownZone.contains(node))
                 .collect(groupingBy(this::zoneOf))
                 .entrySet()
                 .stream()
                 .filter(zone -> Collections.disjoint(zone.getValue(), current))
-                .filter(zone -> zone.getValue().size() > 1 || !withSilentPeers.contains(zone.getKey()))
                 .map(Map.Entry::getKey)
                 .collect(toSet());
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
@@ -37,6 +38,7 @@ public final class Disaster {
 
     private final SimCluster cluster;
     private final World world;
+    private final SpanSet damaged = new SpanSet();
     private final Map<Machine, DiskImage> copies = new HashMap<>();
 
     public Disaster(SimCluster cluster) {
@@ -78,7 +80,8 @@ public final class Disaster {
         stopped.forEach(Machine::start);
         world.runFor(world.between(SECONDS, 20 * SECONDS));
 
-        new Operator(cluster).recover();
+        Operator operator = new Operator(cluster);
+        operator.recover();
         Aftermath.checkDisks(cluster);
         Map<Name, Item> after = Maps.uniqueIndex(everything(client), Name::of);
         for (Item item : before) {
@@ -88,10 +91,22 @@ public final class Disaster {
             boolean owed = (!fleeting || served != null)
                     && left.contains(new Stored(Name.of(item).stored(), item.version()));
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
-            if (owed && !isSame(item, served) && !mayHaveChanged(Name.of(item), served != null)) {
+            if (owed
+                    && !isSame(item, served)
+                    && !(served == null && isKeptAsUnsure(item, operator))
+                    && !mayHaveChanged(Name.of(item), served != null)) {
                 throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
             }
         }
+    }
+
+    /** A bad block may have hidden its delete. Unless its home can rule that out, its last row belongs in the file. */
+    private boolean isKeptAsUnsure(Item item, Operator operator) {
+        ItemName name = Name.of(item).stored();
+        return operator.unsureRows.stream()
+                .anyMatch(row -> ItemName.of(row.getName()).equals(name)
+                        && row.getVersion() == item.version()
+                        && damaged.contains(name.groundKey(row.getCell())));
     }
 
     /** The time left differs from one read to the next. */
@@ -114,6 +129,7 @@ public final class Disaster {
             Span keys = Wire.span(world.pick(ranges));
             world.trace(() -> "DISASTER damages " + keys + " on " + machine);
             machine.drive.damage(keys);
+            damaged.add(keys);
         } else if (copy != null && world.chance(0.6)) {
             world.trace(() -> "DISASTER restores " + machine);
             machine.restore(copy);
