@@ -43,6 +43,12 @@ class AnswersTest {
     }
 
     @Test
+    void evenIfOnlyOneOfItsServersAnswers() {
+        assertThat(answers("aBcabCbb", 8).zonesThatMissedTheEnd(Set.of(1L, 2L, 4L, 5L), Set.of(4L)))
+                .containsExactly("c");
+    }
+
+    @Test
     void soDoServersThatHaveJoinedSinceAndHoldNothingAnyMore() {
         assertThat(answers("aBcabcAAA", 6).mayHaveGoneOn(Set.of(1L), Set.of())).isTrue();
         assertThat(answers("aBcabcaaa", 6).mayHaveGoneOn(Set.of(1L), Set.of())).isFalse();
