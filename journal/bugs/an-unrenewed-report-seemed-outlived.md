@@ -11,4 +11,4 @@ It did not if the power went after 2 s or 12 s.
 
 At first that counted only the servers that had acknowledged the report. One whose acknowledgement was lost has it too, so all that were sent it count now.
 
-**Test.** `HiddenWritesScenarioTest.aLossOfPowerAfterALateReportNeedsNoOperator`.
+**Test.** `HiddenWritesScenarioTest.aLossOfPowerAfterALateReportNeedsNoOperator`, until [outages in stages were made to wait](a-restored-zone-confirmed-itself.md).

@@ -13,4 +13,4 @@ only if the ground would remember a delete (`Reconciler.mayBeDeleted`). The firs
 
 **Test.** `DoubtfulRowsScenarioTest.anOldCopyLendsNoRowWhoseDeleteABadBlockOfItsHomeMayHide` and `anOldHomeBringsNoDeletedItemBack`.
 
-**The simulator's rule.** Seed 1639 on 7befb089 failed as "copy not used". The item's home and ground had both been revived, the ground's best copy had a bad block there, and the item's last row went to the file, as this fix intends. The rule still demanded that it be served. It now also accepts exactly that row in the file, and only at keys that the disaster damaged.
+**The simulator's rule.** Seed 1639 on 7befb089 failed as "copy not used". The item's home and ground had both been revived, the ground's best copy had a bad block there, and the item's last row went to the file, as this fix intends. The rule still demanded that it be served. It now also accepts exactly that row in the file, and only at keys that the disaster damaged. A model that checked the change found that too wide, so the home and the ground must also both have been revived.

@@ -211,16 +211,21 @@ class FieldsTest {
                 exact.add(BigDecimal.valueOf(whole));
             }
         }
-        int fields = entries.size();
+        int unrounded = entries.size();
         for (BigDecimal whole : List.copyOf(exact)) {
             entries.add(asDouble("n", whole.doubleValue()));
             exact.add(new BigDecimal(whole.doubleValue()));
         }
-        for (int i = 0; i < fields; i++) {
+        for (int i = 0; i < entries.size(); i++) {
             for (int j = 0; j < entries.size(); j++) {
                 assertThat((int) Math.signum(Attributes.compareValues(entries.get(i), 0, entries.get(j), 0)))
                         .as("%s and %s", exact.get(i), exact.get(j))
-                        .isEqualTo(exact.get(i).compareTo(exact.get(j)));
+                        .isEqualTo(
+                                i < unrounded
+                                        ? exact.get(i).compareTo(exact.get(j))
+                                        : Double.compare(
+                                                exact.get(i).doubleValue(),
+                                                exact.get(j).doubleValue()));
             }
         }
     }

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Point;
@@ -85,11 +86,13 @@ class OutageScenarioTest {
     }
 
     /** Likewise, but some wait for the operator. Only a server that shares a range with a dead one may. */
-    private void assertOneVouchServesWithout(List<Machine> dead) {
+    @CanIgnoreReturnValue
+    private List<Machine> assertOneVouchServesWithout(List<Machine> dead) {
         List<Machine> waited = assertAtMostOneVouchServesWithout(dead);
         KnownIssue.shows(
                 "waiting servers",
                 () -> assertThat(waited).as("waiting servers").isEmpty());
+        return waited;
     }
 
     /** For an outage in which that depends on the moments of the last beats. Returns those that waited. */
@@ -109,6 +112,13 @@ class OutageScenarioTest {
             assertThat(disk.getAwaitedList()).isNotEmpty().doesNotContainAnyElementsOf(running);
         });
         List<Machine> waited = waiting();
+        for (Machine machine : waited) {
+            assertThat(machine.ranges().stream()
+                            .flatMap(local -> local.hint().getRange().getMembers().getVotersList().stream())
+                            .map(Ids::nodeOf))
+                    .as("the voters of the ranges of %s", machine)
+                    .anyMatch(node -> !running.contains(node));
+        }
         if (!waited.isEmpty()) {
             Vouches.giveToAll(stage.cluster);
         }
@@ -220,7 +230,7 @@ class OutageScenarioTest {
                 .orElseThrow();
         losePower(holders, 10_000);
         losePower(stage.cluster.running(), 1500);
-        assertOneVouchServesWithout(holders.subList(0, 1));
+        assertThat(assertOneVouchServesWithout(holders.subList(0, 1))).containsAll(holders.subList(1, 3));
     }
 
     @ParameterizedTest

@@ -5,8 +5,10 @@ import static dev.meander.sim.world.World.SECONDS;
 import com.google.common.collect.Maps;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
@@ -93,7 +95,7 @@ public final class Disaster {
             world.count(owed ? "disaster.items-owed" : "disaster.items-lost");
             if (owed
                     && !isSame(item, served)
-                    && !(served == null && isKeptAsUnsure(item, operator))
+                    && !(served == null && isKeptAsUnsure(item, operator, ranges))
                     && !mayHaveChanged(Name.of(item), served != null)) {
                 throw new Violation("copy not used", item + " was on a disk, and is not served" + cluster.describe());
             }
@@ -101,12 +103,19 @@ public final class Disaster {
     }
 
     /** A bad block may have hidden its delete. Unless its home can rule that out, its last row belongs in the file. */
-    private boolean isKeptAsUnsure(Item item, Operator operator) {
+    private boolean isKeptAsUnsure(Item item, Operator operator, List<RangeDescriptor> before) {
         ItemName name = Name.of(item).stored();
         return operator.unsureRows.stream()
                 .anyMatch(row -> ItemName.of(row.getName()).equals(name)
                         && row.getVersion() == item.version()
-                        && damaged.contains(name.groundKey(row.getCell())));
+                        && damaged.contains(name.groundKey(row.getCell()))
+                        && wasRevived(name.groundKey(row.getCell()), before)
+                        && wasRevived(name.homeKey(), before));
+    }
+
+    private boolean wasRevived(Key key, List<RangeDescriptor> before) {
+        long epoch = Ids.epochOf(cluster.rangeOf(key).getGeneration());
+        return before.stream().allMatch(range -> Ids.epochOf(range.getGeneration()) < epoch);
     }
 
     /** The time left differs from one read to the next. */
@@ -128,8 +137,10 @@ public final class Disaster {
         if (world.chance(0.2)) {
             Span keys = Wire.span(world.pick(ranges));
             world.trace(() -> "DISASTER damages " + keys + " on " + machine);
+            if (!machine.drive.image.rows(keys).isEmpty()) {
+                damaged.add(keys);
+            }
             machine.drive.damage(keys);
-            damaged.add(keys);
         } else if (copy != null && world.chance(0.6)) {
             world.trace(() -> "DISASTER restores " + machine);
             machine.restore(copy);
