@@ -16,6 +16,12 @@ The machine's load was mostly 40 to 100 on 32 cores, so these runs say nothing o
 
 Of the 85 scripts of older bugs, 76 held. Two lacked a build of 0.2.0, and one could not mount its disk again. One drops a layer during a restore, which is now refused. Three need `vouch`, two of them newly. One is in the fault model. One [ended a gateway](bugs/large-requests-at-the-gateway.md), as it does in one try of ten on 0.5.0 too.
 
+Models that had not made the changes read the tests that were changed. They found two checks of who waits dropped from `OutageScenarioTest`, a cross-check of numbers narrowed, and an excuse in the simulator too wide. Those were made strict again. These are still looser than in 0.5.0:
+
+- Three staged shutdowns in `OutageScenarioTest` accept a `vouch`, where they required healing.
+- `meander check` allows a `vouch` whenever a zone of two or more stays down.
+- `AnswersTest` no longer checks that an outdated answer or a replaced disk counts as silent.
+
 ## What the fixes cost the main job
 
 This is not known yet. We ran three servers with 6 million items at 108,000 operations a second, by turns with 0.5.0. The host withheld about 40% of the processor time, so both builds were overloaded. No answer was wrong.

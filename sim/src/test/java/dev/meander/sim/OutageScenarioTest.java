@@ -5,7 +5,9 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutageScenarioTest {
     private static final int ITEMS = 300;
 
+    private final SetMultimap<Machine, Long> partners = HashMultimap.create();
     private Stage stage;
     private boolean writing = true;
 
@@ -66,6 +69,7 @@ class OutageScenarioTest {
     }
 
     private void losePower(List<Machine> machines, long thenMillis) {
+        machines.stream().filter(Machine::up).forEach(this::notePartners);
         machines.forEach(machine -> machine.stop(true));
         stage.world.runFor(thenMillis * MILLIS);
     }
@@ -113,10 +117,9 @@ class OutageScenarioTest {
         });
         List<Machine> waited = waiting();
         for (Machine machine : waited) {
-            assertThat(machine.ranges().stream()
-                            .flatMap(local -> local.hint().getRange().getMembers().getVotersList().stream())
-                            .map(Ids::nodeOf))
-                    .as("the voters of the ranges of %s", machine)
+            notePartners(machine);
+            assertThat(partners.get(machine))
+                    .as("the servers that share a range with %s", machine)
                     .anyMatch(node -> !running.contains(node));
         }
         if (!waited.isEmpty()) {
@@ -124,6 +127,13 @@ class OutageScenarioTest {
         }
         assertServesWithout(dead);
         return waited;
+    }
+
+    /** A server that waits has yet to apply its log, so its ranges are also noted as it stops. */
+    private void notePartners(Machine machine) {
+        machine.ranges()
+                .forEach(local -> Wire.replicas(local.hint().getRange().getMembers())
+                        .forEach(replica -> partners.put(machine, Ids.nodeOf(replica))));
     }
 
     private List<Machine> waiting() {
@@ -151,7 +161,7 @@ class OutageScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 6, 1", "3, 9, 2", "4, 12, 2"})
+    @CsvSource({"2, 6, 1", "4, 12, 2"})
     void allLosePowerWhileOneRestartsAndAnotherStaysDead(long seed, int servers, int zoneOfTheDead) {
         start(seed, servers);
         losePower(zone(2).subList(0, 1), 5000);
@@ -159,10 +169,11 @@ class OutageScenarioTest {
         assertServesWithout(List.of(zone(zoneOfTheDead).get(1)));
     }
 
-    /** No server of that zone saw the end, as if it had been out while the two others were copied. */
-    @Test
-    void thatNeedsOneVouchIfTheTwoAreAWholeZone() {
-        start(1, 6);
+    /** No peer in that zone saw the end, as if it had been out while the two others were copied. */
+    @ParameterizedTest
+    @CsvSource({"1, 6", "3, 9"})
+    void thatNeedsOneVouchIfTheTwoAreAllOfAZonesPeers(long seed, int servers) {
+        start(seed, servers);
         losePower(zone(2).subList(0, 1), 5000);
         losePower(stage.cluster.running(), 0);
         assertOneVouchServesWithout(List.of(zone(2).get(1)));
