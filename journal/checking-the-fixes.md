@@ -41,5 +41,5 @@ This is not known yet. We ran three servers with 6 million items at 108,000 oper
 - `anyHasFields` can wrongly say no across a restore of disks. A table's export then fails.
 - Twelve servers with `memory.mb=3` were not healthy 120 s after their last fault. With `memory.mb=1`, half of the writes ended in doubt.
 - One put of 300 KB ended 438 of 1,000 watches as `overloaded`, with starved readers.
-- On a machine with a load of 110, `ShortRunTest` still had a write that ended 1.02 s late by the client's clock, and two probes that ended in doubt in an outage.
+- On a machine with a load of 110, `ShortRunTest` once had two probes that ended in doubt in an outage. That was before [its starvation](bugs/the-check-timed-its-own-threads.md) was ended.
 - Some branches for cluster version 2 are still in the client and the servers. The scenarios of old drops use them to make a folder of that version.

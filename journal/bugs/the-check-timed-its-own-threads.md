@@ -10,6 +10,12 @@ A dump of the threads in that moment had about 95 virtual threads that had been 
 
 **Fix.** The callers are platform threads, which the kernel runs soon after they wake. That also leaves the carriers to the proxies. The limit, the load and the faults are the same.
 
+**That was only half of it.** The test then failed again, in a run of CI with nothing beside it. As all servers started, the record has no call beginning or ending for 0.4 s, and hardly any for 1.4 s. So the whole process had stood still.
+
+Each server had a session of its own, and Linux's autogroups divide a busy core evenly among sessions. The check, with seven clients and all proxies, thus weighed as much as one of its seven processes. In CI it weighed far less, since its session also has the simulator's threads on other cores. Its safepoints took up to 336 ms, much of that only to stop and wake its threads.
+
+The check's servers now stay in its session. In four runs of `kill-all` on four cores each, the latest call had passed its timeout by 549, 588, 1,014 and 1,025 ms. Now it is 90, 108, 135 and 163 ms, beside 24 spinning processes of the same session on other cores.
+
 **Cost.** A few hundred threads in the check.
 
 **Test.** `ShortRunTest`, which showed it only on a starved machine.

@@ -3,6 +3,7 @@ package dev.meander.launch;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import dev.meander.files.Durable;
 import dev.meander.files.OwnerOnly;
@@ -54,6 +55,10 @@ final class ClusterFile {
     public Map<String, String> settings = new TreeMap<>();
     public List<String> jvmFlags = List.of();
     public boolean metrics;
+
+    /** Left out unless it is set, so that the file of an ordinary cluster stays as earlier releases know it. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean inStartersSession;
 
     /** 0 when the operating system chooses the ports. */
     public int nextPort;

@@ -38,17 +38,24 @@ final class Jvm {
     private Jvm() {}
 
     /**
-     * The process gets a session of its own, so that it outlives this one and its terminal.
-     *
      * @param mark what {@link #find} knows it by
+     * @param ownSession whether it gets a session of its own, so that it outlives the terminal of this one
      * @param prefix a command that executes the rest of its arguments in its own place, as {@code taskset} does
      * @param extraFlags override the usual ones, and are overridden by {@code MEANDER_SERVER_OPTS}
      */
     static Process start(
-            String mark, List<String> prefix, List<String> extraFlags, Class<?> main, List<String> args, Path log) {
+            String mark,
+            boolean ownSession,
+            List<String> prefix,
+            List<String> extraFlags,
+            Class<?> main,
+            List<String> args,
+            Path log) {
         try {
             List<String> command = new ArrayList<>();
-            command.add(LINUX ? "setsid" : "nohup");
+            if (ownSession) {
+                command.add(LINUX ? "setsid" : "nohup");
+            }
             command.addAll(prefix);
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             // First, because only the start of another process's command line can be read.

@@ -91,6 +91,14 @@ public final class LocalCluster {
         ClusterFile.update(dir, file -> file.settings.putAll(settings));
     }
 
+    /**
+     * The processes started from now on get no sessions of their own. Linux may divide busy cores evenly among sessions, which
+     * leaves little to one that holds all the clients of many servers.
+     */
+    public void keepInStartersSession() {
+        ClusterFile.update(dir, file -> file.inStartersSession = true);
+    }
+
     /** More JVM flags, for the processes started from now on. */
     public void jvmFlags(List<String> flags) {
         ClusterFile.update(dir, file -> file.jvmFlags = flags);

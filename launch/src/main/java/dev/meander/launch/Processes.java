@@ -120,12 +120,20 @@ final class Processes {
                     "--join=" + String.join(",", file.addresses()),
                     "--http=" + ports(file, name).getFirst(),
                     "--resp=" + file.resp);
-            process = Jvm.start(mark, file.gatewayPrefix, flags, GatewayProcess.class, args, log);
+            process = Jvm.start(
+                    mark, !file.inStartersSession, file.gatewayPrefix, flags, GatewayProcess.class, args, log);
             file.gatewayPid = process.pid();
         } else {
             Entry node = file.node(name);
             flags.addAll(Jvm.collectorFlags(flags, System.getenv()));
-            process = Jvm.start(mark, node.prefix, flags, ServerProcess.class, serverArguments(file, node), log);
+            process = Jvm.start(
+                    mark,
+                    !file.inStartersSession,
+                    node.prefix,
+                    flags,
+                    ServerProcess.class,
+                    serverArguments(file, node),
+                    log);
             node.pid = process.pid();
         }
         return new Starting(name, process, log, logStart);

@@ -52,6 +52,7 @@ public final class Rig implements AutoCloseable {
         this.port = port;
         cluster = LocalCluster.create(dir, nodes, port, all, true);
         cluster.jvmFlags(HEAP);
+        cluster.keepInStartersSession();
         clusters.add(cluster);
         long memory = Long.parseLong(all.getOrDefault(MEMORY, "0"));
         memoryMegabytes = memory == 0 ? HEAP_MEGABYTES / 2 : memory;
@@ -174,6 +175,7 @@ public final class Rig implements AutoCloseable {
                 cluster.dir().resolveSibling(folder), 1, port == 0 ? 0 : port + ports, Map.of(), false);
         clusters.add(other);
         other.jvmFlags(HEAP);
+        other.keepInStartersSession();
         return other;
     }
 
