@@ -49,6 +49,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A home took its own replica's word for a lost majority](a-home-believed-its-own-replica.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
+- [A server halted when a home split while a conflict's answer waited](a-late-conflict-outlived-its-homes-split.md)
 - [A late drop deleted what had been put after its repeat](a-late-drop-after-the-clock-went-back.md)
 - [A slowly read stream failed as too large beside a stadium](a-late-page-carried-every-note.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)

@@ -278,7 +278,17 @@ final class ItemWrite implements GroundCaller.Sender {
                     ? result.toBuilder().setFailure(objection).build()
                     : result;
             // No ground has a trace of it, and without its receipt a duplicate could yet take effect.
-            home.whenShown(() -> finish(told));
+            home.whenShown(() -> tell(told));
+        }
+    }
+
+    /** The home may have split meanwhile, so that the next write of this name is no longer its own. */
+    private void tell(WriteResult result) {
+        if (home.isCurrent()) {
+            finish(result);
+        } else {
+            answer(result);
+            home.end();
         }
     }
 
