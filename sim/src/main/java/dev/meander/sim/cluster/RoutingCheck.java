@@ -55,10 +55,14 @@ public final class RoutingCheck {
     }
 
     private void sample() {
+        noteHoldings();
+        world.after(250 * MILLIS, this::sample);
+    }
+
+    private void noteHoldings() {
         for (Machine machine : cluster.machines) {
             machine.ranges().forEach(local -> held(machine, local.hint().getRange()));
         }
-        world.after(250 * MILLIS, this::sample);
     }
 
     private void held(Machine machine, RangeDescriptor range) {
@@ -102,10 +106,19 @@ public final class RoutingCheck {
             return;
         }
         world.count("check.routing");
-        Map<Span, Long> spans = lastHeld.getOrDefault(server, new HashMap<>());
-        spans.values().removeIf(time -> time < oldest);
-        if (spans.keySet().stream().noneMatch(needed)) {
+        if (hasHeld(server, needed, oldest)) {
+            return;
+        }
+        // It may have got its replica since the last sample.
+        noteHoldings();
+        if (!hasHeld(server, needed, oldest)) {
             throw new Violation("only the servers needed", server + " was asked " + request + cluster.describe());
         }
+    }
+
+    private boolean hasHeld(Computer server, Predicate<Span> needed, long since) {
+        Map<Span, Long> spans = lastHeld.getOrDefault(server, new HashMap<>());
+        spans.values().removeIf(time -> time < since);
+        return spans.keySet().stream().anyMatch(needed);
     }
 }
