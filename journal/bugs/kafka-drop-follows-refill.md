@@ -10,7 +10,9 @@
 
 Naming the slice in the drop would have left every existing consumer wrong, and the other partitions too. Connect gives tasks no way to wait for each other.
 
-**Cost.** A drop of a million items is a million records, and no record says `drop`. An item that has two rows, in the middle of a move, gets the same delete twice. The task also receives, and discards, a small record for each replaced row.
+**Cost.** A drop of a million items is a million records, and no record says `drop`. The task also receives, and discards, a small record for each replaced row.
 An offset that 0.5.0 saved among a drop's records, before it had sent the drop, leads only to the deletes after it. So no layer should be dropped while the plugin is replaced.
+
+**A wrong guess.** An item in the middle of a move was thought to get its delete twice. It cannot: a drop erases nothing until all moves of its layer have ended. `FeedScenarioTest.aDropGivesOneDeleteOfAnItemThatWasInTheMiddleOfAMove` holds an item at two rows, and fails only if that wait is taken out.
 
 **Test.** `SourceTaskTest.aDropInOneSliceUndoesNoLaterPutOfAnother`.

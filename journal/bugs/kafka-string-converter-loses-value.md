@@ -10,6 +10,6 @@
 
 A transform that builds a new struct undoes that, as a model that tested the fix showed. Such settings are refused unless they first cast the value to a text.
 
-**Cost.** One more transform for those. A converter that only the worker's settings name cannot be seen by a connector, so that case is left.
+**Cost.** A connector cannot see the worker's converter, so it takes that for `StringConverter`. One with such a transform must cast, or name its converter in its own settings, and fails until it does.
 
-**Test.** `SourceTaskTest.aValueSurvivesTheStringConverter`.
+**Test.** `SourceTaskTest.aValueSurvivesTheStringConverter` and `alsoWhereOnlyTheWorkerNamesTheConverter`.

@@ -1,6 +1,7 @@
 package dev.meander.kafka;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Service;
 import dev.meander.client.MeanderClient;
 import dev.meander.protocol.Protocol;
 import java.util.ArrayList;
@@ -13,10 +14,12 @@ import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the change feed to a topic, with one task for each slice. */
 public final class MeanderSourceConnector extends SourceConnector {
     private Map<String, String> properties = Map.of();
+    private @Nullable Service alarm;
 
     @Override
     public String version() {
@@ -61,8 +64,10 @@ public final class MeanderSourceConnector extends SourceConnector {
 
     @Override
     public void start(Map<String, String> config) {
-        new SourceConfig(config).refuseConflicts();
+        SourceConfig checked = new SourceConfig(config);
+        checked.refuseConflicts();
         properties = config;
+        alarm = new StallAlarm(checked, context()).startAsync();
     }
 
     @Override
@@ -77,5 +82,9 @@ public final class MeanderSourceConnector extends SourceConnector {
     }
 
     @Override
-    public void stop() {}
+    public void stop() {
+        if (alarm != null) {
+            alarm.stopAsync();
+        }
+    }
 }

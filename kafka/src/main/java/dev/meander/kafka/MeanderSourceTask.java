@@ -71,10 +71,10 @@ public final class MeanderSourceTask extends SourceTask {
         topic = config.getString(SourceConfig.TOPIC);
         // It names neither the layers nor the number of slices, so that a change of those finds the old offset and
         // fails.
-        partition = Map.of("slice", slice);
+        partition = partitionOf(Integer.parseInt(slice));
         slices = config.getInt(SourceConfig.SLICES).toString();
         // An added slice has no offset of its own to fail on.
-        savedCursor(Map.of("slice", "0"));
+        savedCursor(partitionOf(0));
         cursor = savedCursor(partition);
         hasOffset = cursor != null;
         client = config.connect();
@@ -131,8 +131,12 @@ public final class MeanderSourceTask extends SourceTask {
         }
     }
 
+    static Map<String, String> partitionOf(int slice) {
+        return Map.of("slice", Integer.toString(slice));
+    }
+
     private String heartbeatTopic() {
-        return topic + ".heartbeats";
+        return requireNonNull(config).heartbeatTopic();
     }
 
     private SourceRecord record(String to, Struct key, Struct value, String after) {

@@ -23,6 +23,7 @@ final class SourceConfig extends AbstractConfig {
     static final String SNAPSHOT = "meander.snapshot";
     static final String CURSOR = "meander.cursor";
     static final String SLICES = "meander.slices";
+    static final String STALL = "meander.stall.ms";
     static final String TOPIC = "topic";
 
     /** Only a task has it. */
@@ -64,7 +65,14 @@ final class SourceConfig extends AbstractConfig {
                     1,
                     ConfigDef.Range.atLeast(1),
                     Importance.LOW,
-                    "How many tasks share the feed.");
+                    "How many tasks share the feed.")
+            .define(
+                    STALL,
+                    ConfigDef.Type.LONG,
+                    180_000,
+                    ConfigDef.Range.atLeast(1000),
+                    Importance.LOW,
+                    "Fail if Connect saves no offset for so long.");
 
     SourceConfig(Map<String, String> properties) {
         super(DEFINITION, properties);
@@ -89,16 +97,17 @@ final class SourceConfig extends AbstractConfig {
         if (losesValue(all)) {
             conflicts.put(
                     CONVERTER,
-                    "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string");
+                    "after a transform, StringConverter cannot print bytes, and it may be the worker's: name another "
+                            + CONVERTER + " here, or begin with a Cast$Value of value:string");
         }
         return conflicts;
     }
 
-    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. */
+    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. The worker's converter cannot be seen. */
     private static boolean losesValue(Map<String, String> settings) {
         Collection<String> transforms = Maps.filterKeys(settings, name -> name.startsWith("transforms."))
                 .values();
-        return settings.getOrDefault(CONVERTER, "").contains("StringConverter")
+        return settings.getOrDefault(CONVERTER, "StringConverter").contains("StringConverter")
                 && transforms.stream().anyMatch(type -> type.contains("$Value"))
                 && transforms.stream().noneMatch(spec -> spec.contains("value:string"));
     }
@@ -108,6 +117,10 @@ final class SourceConfig extends AbstractConfig {
         if (!conflicts().isEmpty()) {
             throw new ConnectException(String.join("; ", conflicts().values()));
         }
+    }
+
+    String heartbeatTopic() {
+        return getString(TOPIC) + ".heartbeats";
     }
 
     Feed feed() {

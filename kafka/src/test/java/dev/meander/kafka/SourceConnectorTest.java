@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -49,6 +50,9 @@ class SourceConnectorTest {
             try (MeanderClient client = cluster.connect()) {
                 moveAll(client);
                 await("the worker", () -> create(kafka, cluster));
+                await("the worker", () -> create(kafka, cluster, "topicless", Map.of("meander.stall.ms", "3000")));
+                await("a failure", () -> statusOf(kafka, "topicless").contains("topicless.heartbeats exist"));
+                HTTP.send(about(kafka, "topicless").DELETE().build(), HttpResponse.BodyHandlers.discarding());
                 consumer.subscribe(List.of("bikes"));
                 awaitAll(consumer);
 
@@ -119,8 +123,8 @@ class SourceConnectorTest {
 
     private static boolean create(RealKafka kafka, LocalCluster cluster) throws InterruptedException {
         Map<String, String> config = Map.ofEntries(
-                Map.entry("connector.class", MeanderSourceConnector.class.getName()),
-                Map.entry("meander.servers", String.join(",", cluster.addresses())),
+                Map.entry("value.converter", "org.apache.kafka.connect.json.JsonConverter"),
+                Map.entry("value.converter.schemas.enable", "false"),
                 Map.entry("meander.layers", "bikes"),
                 Map.entry("meander.slices", "2"),
                 Map.entry("tasks.max", "2"),
@@ -130,9 +134,26 @@ class SourceConnectorTest {
                 Map.entry("producer.override.max.request.size", "2097152"),
                 Map.entry("topic.creation.default.max.message.bytes", "2097152"),
                 Map.entry("topic.creation.default.partitions", "-1"),
-                Map.entry("topic.creation.default.replication.factor", "-1"),
-                Map.entry("topic", "bikes"));
-        HttpRequest request = HttpRequest.newBuilder(URI.create(kafka.worker + "/connectors/bikes/config"))
+                Map.entry("topic.creation.default.replication.factor", "-1"));
+        return create(kafka, cluster, "bikes", config);
+    }
+
+    private static String statusOf(RealKafka kafka, String name) throws IOException, InterruptedException {
+        return HTTP.send(about(kafka, name + "/status").build(), HttpResponse.BodyHandlers.ofString())
+                .body();
+    }
+
+    private static HttpRequest.Builder about(RealKafka kafka, String connector) {
+        return HttpRequest.newBuilder(URI.create(kafka.worker + "/connectors/" + connector));
+    }
+
+    private static boolean create(RealKafka kafka, LocalCluster cluster, String name, Map<String, String> more)
+            throws InterruptedException {
+        Map<String, String> config = new HashMap<>(more);
+        config.put("connector.class", MeanderSourceConnector.class.getName());
+        config.put("meander.servers", String.join(",", cluster.addresses()));
+        config.put("topic", name);
+        HttpRequest request = about(kafka, name + "/config")
                 .header("Content-Type", "application/json")
                 .PUT(HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(config)))
                 .build();

@@ -188,6 +188,14 @@ class SourceTaskTest {
     }
 
     @Test
+    void alsoWhereOnlyTheWorkerNamesTheConverter() {
+        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
+        assertThat(refusals()).singleElement().asString().contains("name another value.converter");
+        settings.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+        assertThat(refusals()).isEmpty();
+    }
+
+    @Test
     void aValueSurvivesTheStringConverter() throws Exception {
         put("one", 3);
         SourceTask task = start(0, 1);
