@@ -2,7 +2,7 @@
 
 ## Found by
 
-The simulator, with seed 9301770. This is still open.
+The simulator, with seed 9301770.
 
 ## How it showed
 
@@ -26,10 +26,10 @@ The work on [late calls](../late-calls.md) was suspected, and the seed does pass
 
 The seed also passes if the pause is taken out from the last searches on.
 
-## Why it is not fixed
+## Fix
 
-The pause is there so that a read does not evict rows before their search has run. A server could instead reply with what it has as soon as a read finds no room, or the request could carry its timeout. Neither was tried. Both make more parts, which bears on nearest searches and on how long notes must last.
+A search now replies after one read if it has answered any ground, as for [a watch that never became ready](a-watch-never-became-ready.md). A nearest search still takes up to four.
 
 ## Test
 
-`NoRoomForRowsScenarioTest`, as a known issue. The same searches are served with the usual timeout, and with the short one if rows have the megabyte.
+`NoRoomForRowsScenarioTest`. The same searches are served with the usual timeout, and with the short one if rows have the megabyte.

@@ -1,7 +1,5 @@
 # A cursor that sleeps through 512 barriers expires
 
-Open.
-
 ## Found by
 
 The model that added [timelines](a-feed-goes-on-past-restored-disks.md), by reading.
@@ -14,10 +12,12 @@ A consumer makes no call while others read through 512 barriers. Its cursor then
 
 The control range keeps the last 1,024 timelines, and takes an id that it does not have for an undone one.
 
-## What was tried
+## Fix
 
-Only on paper. Accepting ids below the oldest would let an undone cursor go on silently, which is worse. Keeping all makes the control range's meta grow without end.
+An id need be random only where a restore may lie before it, and a restore ends the control range's lead. So the timelines of one lead have consecutive ids, and share one entry. The limit is now 1,024 leads that each make a timeline.
+
+Accepting ids below the oldest would let an undone cursor go on silently, which is worse. Keeping all makes the control range's meta grow without end.
 
 ## Test
 
-`LineageTest.aCursorOutlastsAnyNumberOfBarriers`, which is expected to fail.
+`LineageTest.aCursorOutlastsAnyNumberOfBarriers`.

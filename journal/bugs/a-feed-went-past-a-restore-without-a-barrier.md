@@ -29,18 +29,27 @@ A cursor that is given an area forgets its record. A model testing the fix found
 | Read the cursor's last change again | A read of the disk for each call of a quiet feed, and a listing has no such change. |
 | Name the record's leader too, as Kafka's leader epochs do | Exact. But a watch knows only the records that it is dealt, so each record would have to carry that, in a new format. |
 
+## Second fix
+
+The first left two cases. The clock could leap both after the copy and after the restore, so that the two pasts had the same times. And eight changes of leader pushed the silence out.
+
+The table's first verdict was wrong: the clock leaps by a day whenever two servers of a range start together, also on running machines. So a timeline now lasts only half a day. If the copies have a cursor's timeline, the restored clocks leap past all its times. If they lack it, that ends the cursor. A silence is now any spell of over half a day without a record, whoever leads. A range keeps 64, and ends a cursor from before those.
+
+A new timeline used to fail each watch that was in its first search. Such a watch now searches again.
+
 ## Cost
 
-Some 12 characters in a cursor, 9 bytes in each recorded entry, and up to 160 in a recorded range's meta. It works from `meander upgrade` on.
+A server's feeds need the control range once after its start, after a leap, and every 12 hours. Every cursor has a timeline, of some 8 characters.
+
+Some 12 characters in a cursor, 2 bytes in each recorded entry, and 20 for each silence in a recorded range's meta. It works from `meander upgrade` on.
 
 ## Left open
 
 The cursor still goes on in these cases, which a barrier rules out.
 
-- The clock leapt both after the copy and after the restore, so that the two pasts have the same times. And the consumer returns only when the restored cluster has had changes before and after the cursor's time.
-- A range has had changes under eight more leaders before the consumer returns.
+- The copies are from before `meander upgrade`. Their ranges log nothing that 0.5.0 could not read.
 - The undone change was under way at the instant of the copy, and the cursor has seen no later one.
 
 ## Test
 
-`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges` shows the first open case, and is expected to fail.
+`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`.

@@ -589,6 +589,28 @@ class BarrierScenarioTest {
     }
 
     @Test
+    void theLookForFieldsMissesNoneThatARestorePutsBack() {
+        arrange();
+        Details withField = new Details(null, Map.of("n", Optional.of(1.0)), 0, List.of());
+        assertThat(stage.client
+                        .writeNow(new Edit(bike(0), PARIS, 0, Condition.NONE, withField))
+                        .saved())
+                .isTrue();
+        stage.world.runFor(5 * SECONDS);
+        Runnable restoreAndWrite = snapshotAtOnce(false);
+        moveAll();
+        stage.world.runFor(5 * SECONDS);
+        StalledExport export = new StalledExport();
+        CompletableFuture<Boolean> any = export.reader.client.anyHasFields(List.of(bike(0).layer()));
+        export.readAllBut(IN_SYDNEY);
+        restoreAndWrite.run();
+
+        export.reader.loop.resume();
+        stage.cluster.await("the answer", 60, any::isDone);
+        assertThat(any.join()).isTrue();
+    }
+
+    @Test
     void anExportGoesOnThroughABarrierAndARestartOfAllServers() {
         arrange();
         Set<Item> before = everything();

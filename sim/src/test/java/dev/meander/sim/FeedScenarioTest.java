@@ -33,7 +33,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DrainRequest;
@@ -80,6 +79,38 @@ class FeedScenarioTest {
                 .map(ItemChange::op)
                 .containsExactly(Op.PUT, Op.PUT, Op.DELETE, Op.PUT, Op.EXPIRE, Op.PUT, Op.PUT, Op.DROP, Op.PUT);
         stage.finish();
+    }
+
+    @Test
+    void aDropGivesOneDeleteOfAnItemThatWasInTheMiddleOfAMove() {
+        Stage stage = twoCities(33, 6, NO_MERGES);
+        stage.put(bike(0), PARIS);
+        Feed feed = BIKES.itemized().after(call(stage, BIKES).cursor());
+        List<Machine> home =
+                stage.cluster.holders(stage.cluster.rangeOf(bike(0).stored().homeKey()));
+        stage.place(IN_SYDNEY, home);
+        stage.place(
+                IN_PARIS,
+                stage.cluster.machines.stream()
+                        .filter(machine -> !home.contains(machine))
+                        .toList());
+        stage.cluster.network.setCensor(message -> message.hasStep() ? Message.getDefaultInstance() : message);
+        stage.lead(IN_SYDNEY, stage.leader(bike(0).stored().homeKey()));
+
+        var _ = stage.client.client.put("bikes", "b0", SYDNEY.lat(), SYDNEY.lon(), new byte[0]);
+        stage.world.runFor(200 * MILLIS);
+        assertThat(stage.cluster.running().stream()
+                        .flatMap(machine -> machine.node().groundReplicas().stream())
+                        .mapToLong(replica -> replica.state().items())
+                        .sum())
+                .as("two rows")
+                .isEqualTo(2 * 3);
+        CompletableFuture<?> drop = stage.client.client.dropLayer("bikes");
+        stage.world.runFor(SECONDS);
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.await("the drop", 30, drop::isDone);
+
+        assertThat(call(stage, feed).changes()).map(ItemChange::op).containsExactly(Op.PUT, Op.DELETE);
     }
 
     @Test
@@ -193,6 +224,30 @@ class FeedScenarioTest {
         old.forEach(machine -> drainAndStop(stage, machine));
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(1);
+    }
+
+    @Test
+    void alsoUnderAControlLeaderThatHasHeardNeitherEnd() {
+        Stage stage = new Stage(34, 15, Map.of("repair.after-ms", "3600000"));
+        List<Machine> old = stage.cluster.machines.subList(3, 6);
+        List<Machine> next = stage.cluster.machines.subList(6, 9);
+        stage.place(IN_PARIS, old);
+        follow(stage, false);
+        stage.put(bike(0), PARIS);
+        stage.cluster.network.setCensor(
+                message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
+        stage.place(IN_PARIS, List.of(next.get(0), old.get(1), old.get(2)));
+        isDrained(stage, old.get(0));
+        stage.world.runFor(20 * SECONDS);
+        stage.place(Key.CONTROL, stage.cluster.machines.subList(0, 3));
+        stage.lead(Key.CONTROL, stage.cluster.machines.get(0));
+
+        old.get(0).stop(true);
+        next.get(0).stop(true);
+        stage.lead(Key.CONTROL, stage.cluster.machines.get(1));
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(isDrained(stage, old.get(0))).isFalse();
     }
 
     @Test
@@ -530,7 +585,10 @@ class FeedScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 200 * SECONDS})
     void andACursorFromWithinTheBarrierThatIsAheadOfTheRestoredClocks(long absentNanos) {
-        Stage stage = new Stage(1, 3, Map.of());
+        List.of(3, 4).forEach(version -> getAheadWithinABarrier(Stage.atVersion(version, 1, 3, Map.of()), absentNanos));
+    }
+
+    private static void getAheadWithinABarrier(Stage stage, long absentNanos) {
         Follower follower = follow(stage, false);
         new BarrierCommands(stage.cluster).begin(200);
         assertThat(follower.catchUp()).isNull();
@@ -611,7 +669,38 @@ class FeedScenarioTest {
             stage.world.runFor(100 * SECONDS);
         }
 
-        KnownIssue.shows("not to be null", () -> assertThat(follower.catchUp()).hasMessageContaining("restored"));
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void aCursorThatIsAheadOfTheRestoredClocksExpiresBeforeTheUpgradeToo() {
+        Stage stage = Stage.atVersion(3, 35, 3, Map.of());
+        Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        restartAll(stage);
+        stage.world.runFor(100 * SECONDS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void andHoweverOftenTheRangeHasChangedItsLeaderSince() {
+        Stage stage = new Stage(32, 3, Map.of());
+        Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        stage.put(bike(1), PARIS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+        for (int i = 0; i < 12; i++) {
+            stage.lead(IN_PARIS, stage.cluster.machines.get(i % 3));
+            stage.put(bike(0), PARIS);
+        }
+
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
     }
 
     @Test

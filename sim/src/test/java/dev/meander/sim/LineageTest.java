@@ -3,7 +3,6 @@ package dev.meander.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.server.range.history.Lineage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Timeline;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,13 +17,27 @@ class LineageTest {
                 .findFirst()
                 .orElseThrow();
 
-        KnownIssue.shows(
-                "to be true", () -> assertThat(last.has(first.last().getId())).isTrue());
+        assertThat(last.has(first.last().getId())).isTrue();
+        assertThat(last.timelines()).hasSize(1);
+    }
+
+    @Test
+    void aRestoredClusterLacksTheLaterTimelinesOfTheSameMaker() {
+        Lineage copied = next(next(Lineage.NONE));
+        Lineage restored = next(next(copied, 2000), 2000);
+
+        assertThat(restored.has(copied.last().getId())).isTrue();
+        assertThat(restored.has(next(copied).last().getId())).isFalse();
     }
 
     private static Lineage next(Lineage lineage) {
+        return next(lineage, 1000);
+    }
+
+    private static Lineage next(Lineage lineage, long maker) {
         return lineage.reaching(Timeline.newBuilder()
-                .setId(1)
+                .setId(maker)
+                .setMaker(maker)
                 .setBarrierStage(lineage.last().getBarrierStage() + 1)
                 .build());
     }

@@ -12,15 +12,17 @@ import dev.meander.sim.check.Clause;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Read.Terms;
+import dev.meander.sim.check.Watching;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
-import dev.meander.testkit.KnownIssue;
+import dev.meander.sim.load.Watcher;
 import dev.meander.wire.Fetched;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -48,9 +50,7 @@ class NoRoomForRowsScenarioTest {
 
     @Test
     void aShortTimeoutIsEnoughWhileReadsHaveNoRoom() {
-        List<Result> results = searchStrips(ALL_MEMORY, SHORT);
-
-        KnownIssue.shows("none has served this call", () -> assertServed(results));
+        assertServed(searchStrips(ALL_MEMORY, SHORT));
     }
 
     /** The pieces that one request reads push each other out before it looks at them. */
@@ -75,7 +75,19 @@ class NoRoomForRowsScenarioTest {
                 .allMatch(result -> result.error() == null && result.value().isPresent());
     }
 
-    /** So a watch, whose first search this is, never becomes ready. */
+    @Test
+    void aWatchBecomesReadyThoughItsSearchOutlastsTheNotes() {
+        Stage stage = crammed(ALL_MEMORY, Map.of("notes.retention-ms", "2000"));
+        stage.cluster.machines.forEach(server -> server.drive.syncNanos = 400 * MILLIS);
+        stage.world.runFor(10 * SECONDS);
+        Watching.Terms terms =
+                new Watching.Terms(Question.search(stage.town.whole()).with(UNMET), List.of());
+        assertThat(stage.client.readNow(terms.search()).error()).hasMessageContaining("keeps its notes");
+
+        assertThat(new Watcher(stage.world, stage.cluster.history, List.of(stage.client), terms).catchUp())
+                .isNull();
+    }
+
     @Test
     void aSearchThatFindsNothingReadsEachPieceOnce() {
         Stage stage = crammed(ALL_MEMORY);
@@ -87,8 +99,7 @@ class NoRoomForRowsScenarioTest {
         assertThat(stage.client.readNow(all.with(UNMET)).error()).isNull();
         long reads = stage.cluster.total("block_reads") - before - once;
 
-        KnownIssue.shows(
-                "block reads", () -> assertThat(reads).as("block reads").isLessThan(once * 3 / 2));
+        assertThat(reads).isLessThan(once * 3 / 2);
     }
 
     private static void assertServed(List<Result> results) {
@@ -96,7 +107,13 @@ class NoRoomForRowsScenarioTest {
     }
 
     private static Stage crammed(long indexBytes) {
-        Stage stage = new Stage(1, 3, Map.of("memory.mb", "1", "reads.followers", "0"));
+        return crammed(indexBytes, Map.of());
+    }
+
+    private static Stage crammed(long indexBytes, Map<String, String> more) {
+        Map<String, String> settings = new HashMap<>(Map.of("memory.mb", "1", "reads.followers", "0"));
+        settings.putAll(more);
+        Stage stage = new Stage(1, 3, settings);
         for (int i = 0; i < 100; i++) {
             Edit edit = new Edit(bike(i), stage.town.place(), 40_000, Condition.NONE);
             assertThat(stage.client.writeNow(edit).saved()).isTrue();

@@ -25,6 +25,7 @@ import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Watching;
+import dev.meander.sim.cluster.BarrierCommands;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
@@ -176,6 +177,25 @@ class WatchScenarioTest {
         stage.world.runFor(2 * SECONDS);
 
         assertThat(watcher.given.events).hasSize(500);
+    }
+
+    @Test
+    void aBarrierDuringItsFirstSearchDoesNotFailAWatch() {
+        Stage stage = threeRanges(10, 3);
+        stage.populate(400);
+        stage.cluster.network.lag(stage.client.computer, 100 * MILLIS);
+        List<Boolean> searching = new ArrayList<>();
+        var _ = stage.cluster.network.tap((_, _, message) -> searching.add(message.hasQueryReply()));
+        Watcher watcher = live(stage, AROUND_PARIS);
+        stage.cluster.await("the search", 10, () -> searching.contains(true));
+
+        BarrierCommands script = new BarrierCommands(stage.cluster);
+        script.end(script.begin(200));
+        assertThat(watcher.given.hasBeenReady()).isFalse();
+        stage.cluster.await("the watch", 120, watcher.given::hasBeenReady);
+
+        assertThat(stage.world.counts()).doesNotContainKey("watch.failed");
+        assertThat(watcher.given.events).hasSize(400);
     }
 
     @Test

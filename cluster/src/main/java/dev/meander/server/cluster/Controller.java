@@ -56,6 +56,8 @@ final class Controller {
     private final AccessKeeper access;
     private long queueEndNanos;
     private boolean loggingImport;
+    /** Of the timelines that it makes: the first one's random rise. */
+    private long maker;
 
     Controller(Host host, Consumer<OrderBatch> executeHere) {
         this.host = host;
@@ -166,8 +168,12 @@ final class Controller {
     /** Always logged, since a deposed leader may lack the latest. */
     private void timelines(Timeline wanted, Consumer<Message> reply) {
         long rise = host.loop().random().nextLong(1, Lineage.MAX_RISE);
+        maker = maker == 0 ? rise : maker;
         host.propose(
-                Command.newBuilder().setTimeline(wanted.toBuilder().setId(rise)),
+                Command.newBuilder()
+                        .setTimeline(wanted.toBuilder()
+                                .setId(rise)
+                                .setMaker(host.version().current() < Protocol.SINCE_0_6 ? 0 : maker)),
                 applied -> reply.accept(
                         applied
                                 ? answered(ControlReply.newBuilder()

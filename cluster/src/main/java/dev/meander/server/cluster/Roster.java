@@ -247,7 +247,8 @@ final class Roster {
         Member source = requireNonNull(members.get(server.getId()));
         return inOrder.stream()
                 .filter(member -> member.historySources.contains(server.getId())
-                        || (source.hasHistory && !(member.heard && member.servedNanos > source.emptiedNanos)))
+                        || ((source.hasHistory || !source.heard)
+                                && !(member.heard && member.servedNanos > source.emptiedNanos)))
                 .anyMatch(member -> holdsItsName(member.server) && hasReplicas(member));
     }
 

@@ -71,6 +71,8 @@ final class Extent {
         }
         if (services.version().current() < Protocol.SINCE_0_6) {
             reply.clearLastRecord();
+        } else {
+            reached.setExpires(true);
         }
         if (request.getSumSeed() == 0) {
             reply.addAllHints(hints);
@@ -86,7 +88,7 @@ final class Extent {
         return early;
     }
 
-    /** Whether the request's time has not come yet. Only a restore takes the clock back past a time that was closed. */
+    /** Whether the request's time has not come yet, as only after a restore, or is too long ago to rule one out. */
     boolean isUndone() {
         return undone;
     }
@@ -161,6 +163,9 @@ final class Extent {
         reached.setBarrierStage(Math.max(reached.getBarrierStage(), Barriers.stageOf(replica.descriptor())))
                 .setRecoveryEpoch(reply.getEpoch())
                 .setTime(Math.max(reached.getTime(), closed));
+        undone |= request.getLastRecord() != 0
+                && !isFirst()
+                && !replica.state().history().remembers(request.getAfter());
         if (isFirst() || last <= request.getAfter()) {
             return;
         }

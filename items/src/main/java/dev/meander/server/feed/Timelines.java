@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * of a barrier are taken before it ends in any range, and no item changes there until then. So a cursor that has seen a
  * change which they lack has an id which they lack, and a restored cluster makes another.
  *
- * <p>A cursor from within the barrier has seen no such change, but its time must not be ahead of the restored clocks. So
- * a timeline lasts only an hour there. If the snapshots have it, the clocks leap to a day after its start.
+ * <p>A timeline lasts for half a day, or an hour in a barrier. If any copies of the disks have it, the restored clocks leap to a day
+ * after its start. So no time of its cursors comes again, and the ranges' {@code Silences} tell the rest.
  */
 final class Timelines {
     private final Services services;

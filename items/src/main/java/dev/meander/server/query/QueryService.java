@@ -60,7 +60,7 @@ public final class QueryService {
     /** What a client asks for when it expects no other reply. */
     private static final long SOLE_WINDOW = 1;
 
-    /** After so many waits for the disk a search replies with what it has, since all that it needs may not fit in memory. */
+    /** After so many waits for the disk a nearest search replies with what it has, since all that it needs may not fit in memory. */
     private static final int MAX_ROUNDS = 4;
 
     /** The blocks that a circle meets hold about this many times the items that it does. */
@@ -264,8 +264,8 @@ public final class QueryService {
             return Message.newBuilder().setFailure(RestoreFence.NO_READS);
         }
         boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
-        // A nearest search's rows may all be outdone by those on the disk, while any other's are final.
-        int rounds = request.getLimit() == 0 && reply.getLayersCount() > 0 ? 1 : MAX_ROUNDS;
+        // A nearest search's rows may all be outdone by those on the disk, while any other's answer is final.
+        int rounds = request.getLimit() == 0 ? 1 : MAX_ROUNDS;
         if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
             ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
             return null;

@@ -106,12 +106,7 @@ public final class Feeds {
             excuse("a feed", error);
         }
         for (Watcher watcher : watchers) {
-            MeanderException error = watcher.catchUp();
-            if (watcher.isTooSlowToList()) {
-                world.count("watch.never-listed");
-            } else {
-                excuse("a watch", error);
-            }
+            excuse("a watch", watcher.catchUp());
         }
     }
 

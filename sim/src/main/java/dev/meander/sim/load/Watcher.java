@@ -78,20 +78,6 @@ public final class Watcher {
         return lastError;
     }
 
-    /**
-     * Whether its first search has outlasted the notes, and the same search by itself is about as slow, so that the
-     * watch is not to blame. Not for use inside an event.
-     */
-    public boolean isTooSlowToList() {
-        if (call == null || given.hasBeenReady() || !call.client.hasOutlastedNotes(lastError, call.began)) {
-            return false;
-        }
-        long watchNanos = world.now() - call.began;
-        long began = world.now();
-        SimClient.Result alone = call.client.readNow(given.terms.search());
-        return alone.error() == null ? world.now() - began > watchNanos / 2 : alone.excused();
-    }
-
     public @Nullable MeanderException lastError() {
         return lastError;
     }
@@ -183,7 +169,7 @@ public final class Watcher {
 
         void failed(MeanderException error) {
             world.count(hasExpired() ? "watch.expired" : "watch.failed");
-            if (!hasExpired() && (ready || !client.hasOutlastedNotes(error, began))) {
+            if (!hasExpired()) {
                 client.failed(error);
             }
             end();

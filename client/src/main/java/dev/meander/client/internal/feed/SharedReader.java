@@ -150,7 +150,13 @@ final class SharedReader {
     private void deal(Interval result, FeedPosition next) {
         if (!next.equals(lineage)) {
             lineage = next;
-            audience.members().forEach(member -> member.setLineage(next));
+            for (Subscription member : audience.members()) {
+                if (!member.takeLineage(next) && !member.scope.hasEnded()) {
+                    remove(member);
+                    busy.remove(member);
+                    member.searchAgain(() -> pool.regroup(List.of(member)));
+                }
+            }
             handOver(List.of());
         }
         result.records.sort(ORDER);

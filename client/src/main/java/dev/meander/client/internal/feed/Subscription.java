@@ -107,13 +107,14 @@ final class Subscription {
                 .build();
     }
 
-    void setLineage(FeedPosition lineage) {
+    /** False if it must {@link #searchAgain}, since a restore may have undone what its search found. */
+    boolean takeLineage(FeedPosition lineage) {
         position.mergeFrom(lineage);
-        if (listing != null) {
-            // A restore may have undone what the search found.
-            scope.fail(Errors.onLoop(
-                    ErrorCode.UNAVAILABLE, "the cluster's disks were copied or restored while the watch began"));
-        }
+        return listing == null;
+    }
+
+    void searchAgain(Runnable then) {
+        prepare(goal, then);
     }
 
     /** Takes its inbox, which has all its records up to that time. False if it has stopped early, since its caller is behind. */

@@ -45,7 +45,11 @@ public final class AllCopies implements Results {
         rows.forEach(row -> onRow.accept(row.name(), row.item(nowMillis)));
     }
 
-    /** So nothing is chased. */
+    @Override
+    public boolean needsNotes() {
+        return false;
+    }
+
     @Override
     public boolean has(ItemName name) {
         return true;

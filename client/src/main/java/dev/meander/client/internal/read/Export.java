@@ -118,16 +118,7 @@ public final class Export {
     private void giveChanged(Baseline baseline, GivenNames given, int part, Runnable then) {
         Runnable next = part + 1 == given.parts() ? then : () -> giveChanged(baseline, given, part + 1, then);
         try {
-            new HomeWalk(
-                            scope,
-                            baseline,
-                            given.load(part),
-                            layers,
-                            new HomeWalk.Walked(given, isSieved()),
-                            this::isWanted,
-                            pages,
-                            next)
-                    .start();
+            new HomeWalk(scope, baseline, given.load(part), layers, given, this::isWanted, pages, next).start();
         } catch (IOException e) {
             fail(e);
         }

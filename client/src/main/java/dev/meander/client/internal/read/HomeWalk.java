@@ -38,13 +38,6 @@ final class HomeWalk {
     private static final int MAX_GETS = 16;
 
     /**
-     * What a walk of the ground has given since the baseline.
-     *
-     * @param sieved whether it left rows out on purpose
-     */
-    record Walked(GivenNames given, boolean sieved) {}
-
-    /**
      * @param after the last name listed, if a page has ended among the names of the first key
      * @param whole whether the names that have not changed since the baseline are listed too
      */
@@ -54,7 +47,7 @@ final class HomeWalk {
 
     private final Scope scope;
     private final Baseline baseline;
-    private final @Nullable Walked walked;
+    private final @Nullable GivenNames walked;
     private final Predicate<ItemName> wanted;
     private final Runnable onEnd;
     private final Set<String> layers;
@@ -70,14 +63,14 @@ final class HomeWalk {
 
     /**
      * @param layers of all that is {@code wanted}, or empty
-     * @param walked if any, its items are left out
+     * @param walked what a walk of the ground has given since the baseline, if any, which is left out
      */
     HomeWalk(
             Scope scope,
             Baseline baseline,
             Span homes,
             Set<String> layers,
-            @Nullable Walked walked,
+            @Nullable GivenNames walked,
             Predicate<ItemName> wanted,
             PageQueue<List<Item>> pages,
             Runnable onEnd) {
@@ -144,12 +137,12 @@ final class HomeWalk {
         Key from = rest.span.start();
         Key next = Key.min(Wire.key(reply.getNext()), rest.span.end());
         if (baseline.isOutdatedBy(from, reply)
-                || (walked != null && rest.whole && walked.given.hasRepeatAround(new Span(from, next)))) {
+                || (walked != null && rest.whole && walked.hasRepeatAround(new Span(from, next)))) {
             scope.fail(Errors.onLoop(
                     ErrorCode.UNAVAILABLE, "the cluster was recovered or restored during the export; start it again"));
             return;
         }
-        if (walked != null && !walked.sieved && !rest.whole && baseline.mayBeOutdatedBy(from, reply)) {
+        if (walked != null && !rest.whole && baseline.mayBeOutdatedBy(from, reply)) {
             unlisted.addFirst(new Rest(rest.span, rest.after, true));
             locates--;
             advance();
@@ -186,9 +179,7 @@ final class HomeWalk {
     }
 
     private boolean isWanted(ItemName name, Rest rest) {
-        return rest.span.contains(name.homeKey())
-                && wanted.test(name)
-                && (walked == null || !walked.given.contains(name));
+        return rest.span.contains(name.homeKey()) && wanted.test(name) && (walked == null || !walked.contains(name));
     }
 
     private final class PageFetch extends Fetch {

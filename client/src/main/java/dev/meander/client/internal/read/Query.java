@@ -181,8 +181,11 @@ class Query extends GroundRead<Piece> {
         boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;
         QueryRequest.Builder request = request()
-                .setWindowMicros(window.microsToAsk(
-                        Wire.retentionMs(pieces.get(0).route().range()), sole))
+                .setWindowMicros(
+                        !results.needsNotes()
+                                ? 0
+                                : window.microsToAsk(
+                                        Wire.retentionMs(pieces.get(0).route().range()), sole))
                 .setLaterPage(paging);
         ground.begun().forEach(request::addReadUpTo);
         if (sole) {
@@ -269,8 +272,9 @@ class Query extends GroundRead<Piece> {
     /** False if the reply had to be thrown away. */
     private boolean take(Ask ask, Message message, List<Span> answered) {
         QueryReply reply = message.getQueryReply();
-        boolean first = window.isUnused();
-        NoteWindow.Verdict verdict = window.judge(message, ask.sentNanos);
+        boolean first = results.needsNotes() && window.isUnused();
+        NoteWindow.Verdict verdict =
+                results.needsNotes() ? window.judge(message, ask.sentNanos) : NoteWindow.Verdict.MERGE;
         if (verdict == NoteWindow.Verdict.TOO_SHORT) {
             return false;
         }

@@ -31,6 +31,11 @@ interface Results {
         return false;
     }
 
+    /** Whether it must have the items that slip between two replies. Otherwise the query may take any length of time. */
+    default boolean needsNotes() {
+        return true;
+    }
+
     /** Whether rows have been added that are yet to be passed on, and that {@link #has} does not know of. */
     default boolean isBehind() {
         return false;

@@ -35,7 +35,6 @@ public final class HistoryLeader {
     private final Range range;
     private final Services services;
     private final CausalClock clock;
-    private final long began;
     private final ArrayDeque<Proposed> incomplete = new ArrayDeque<>(0);
     private List<Runnable> held = new ArrayList<>(0);
 
@@ -54,7 +53,6 @@ public final class HistoryLeader {
         this.range = range;
         this.services = services;
         this.clock = services.calls().causalClock();
-        this.began = clock.now();
         this.periodStartNanos = services.loop().nanos();
     }
 
@@ -88,7 +86,7 @@ public final class HistoryLeader {
         HistoryMark.Builder mark =
                 command.getHistory().toBuilder().setTime(clock.now()).setStart(wanted);
         if (services.version().current() >= Protocol.SINCE_0_6) {
-            mark.setLeadBegan(began);
+            mark.setThorough(true);
         }
         long now = services.loop().nanos();
         if (replica.descriptor().hasMerge()) {

@@ -34,14 +34,14 @@ public final class RangeHistory {
     /** The least time of a record of the entry that is being applied. */
     private long entryTime;
 
-    private long leadBegan;
+    private boolean thorough;
     private boolean mending;
 
     public RangeHistory(HistoryState saved, Log log) {
         this.log = log;
         this.layers = saved.getLayers();
         this.lastTime = saved.getTime();
-        this.silences = new Silences(saved.getSilencesList());
+        this.silences = Silences.of(saved);
         this.halfErased = new ArrayList<>(saved.getHalfErasedList());
     }
 
@@ -55,9 +55,10 @@ public final class RangeHistory {
                             left.getHistory().getLayers() | right.getHistory().getLayers());
         }
         if (left.getHistory().getSilencesCount() + right.getHistory().getSilencesCount() > 0) {
+            Silences common = Silences.merged(left.getHistory(), right.getHistory());
             both.getHistoryBuilder()
-                    .addAllSilences(Silences.merged(left.getHistory(), right.getHistory())
-                            .list())
+                    .addAllSilences(common.list())
+                    .setForgotten(common.forgotten())
                     .addAllHalfErased(Stream.concat(halfErased(left, right), halfErased(right, left))
                             .distinct()
                             .toList());
@@ -84,6 +85,7 @@ public final class RangeHistory {
                         .setTime(lastTime)
                         .setLayers(layers)
                         .addAllSilences(silences.list())
+                        .setForgotten(silences.forgotten())
                         .addAllHalfErased(halfErased));
     }
 
@@ -109,6 +111,11 @@ public final class RangeHistory {
         return time > lastTime || silences.contain(time);
     }
 
+    /** Whether it has all its silences from this time on. */
+    public boolean remembers(long time) {
+        return time >= silences.forgotten();
+    }
+
     /** With each checkpoint that holds the replica. */
     public void save(Changes changes) {
         if (lastTime != 0) {
@@ -119,7 +126,7 @@ public final class RangeHistory {
     /** Before each entry is applied. */
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
-        leadBegan = mark.getLeadBegan();
+        thorough = mark.getThorough();
         mending = mark.getMends();
         long next = (layers | mark.getStart()) & ~mark.getStop();
         long broken = mending ? layers | next : layers ^ next;
@@ -162,7 +169,7 @@ public final class RangeHistory {
         boolean isNew = halfErased.removeIf(cut -> cut == step.getVersion()) || !repeated;
         String layer = step.getDrop().getLayer();
         long bit = HistoryRecord.layerBits(List.of(layer));
-        if ((layers & bit) != 0 && (foundItems || (isNew && leadBegan != 0))) {
+        if ((layers & bit) != 0 && (foundItems || (isNew && thorough))) {
             log.append(
                     step.getRun() == 0
                             ? HistoryRecord.breakOf(nextTime(), span, bit)
@@ -172,7 +179,7 @@ public final class RangeHistory {
 
     private long nextTime() {
         long time = Math.max(entryTime, lastTime + 1);
-        if (lastTime < leadBegan || (leadBegan != 0 && silences.list().isEmpty())) {
+        if (thorough && (time - lastTime > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
             silences = silences.and(lastTime, time);
         }
         lastTime = time;

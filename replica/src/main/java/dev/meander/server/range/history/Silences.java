@@ -9,21 +9,30 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The latest spells in which a range had no record, around changes of its leader.
+ * The latest spells in which a range had no record for longer than a timeline's life.
  *
  * <p>Servers cannot tell a restart from a restore of disks that were all copied at one instant. A cursor can: it has the time
- * of a record of its ground. A restore ends every lead, so that time then lies in a silence of every range.
+ * of a record of its ground. If the copies have the cursor's timeline, the clocks leap past that time as they start. So if
+ * the record is undone, its time lies in a silence of every range.
+ *
+ * @param forgotten the end of the last one that it no longer has
  */
-record Silences(List<Silence> list) {
-    private static final int MAX = 8;
+record Silences(List<Silence> list, long forgotten) {
+    private static final int MAX = 64;
+
+    static Silences of(HistoryState saved) {
+        return new Silences(saved.getSilencesList(), saved.getForgotten());
+    }
 
     /** Those of the range that two merge into. */
     static Silences merged(HistoryState left, HistoryState right) {
         RangeSet<Long> both = timesOf(left);
         both.removeAll(timesOf(right).complement());
-        return latest(both.asRanges().stream()
-                .filter(Range::hasUpperBound)
-                .map(times -> between(times.lowerEndpoint(), times.upperEndpoint())));
+        return latest(
+                Math.max(left.getForgotten(), right.getForgotten()),
+                both.asRanges().stream()
+                        .filter(Range::hasUpperBound)
+                        .map(times -> between(times.lowerEndpoint(), times.upperEndpoint())));
     }
 
     boolean contain(long time) {
@@ -36,7 +45,7 @@ record Silences(List<Silence> list) {
     }
 
     Silences and(long after, long before) {
-        return latest(Stream.concat(list.stream(), Stream.of(between(after, before))));
+        return latest(forgotten, Stream.concat(list.stream(), Stream.of(between(after, before))));
     }
 
     private static RangeSet<Long> timesOf(HistoryState range) {
@@ -49,8 +58,11 @@ record Silences(List<Silence> list) {
         return Silence.newBuilder().setAfter(after).setBefore(before).build();
     }
 
-    private static Silences latest(Stream<Silence> inOrder) {
+    private static Silences latest(long forgotten, Stream<Silence> inOrder) {
         List<Silence> all = inOrder.toList();
-        return new Silences(all.subList(Math.max(0, all.size() - MAX), all.size()));
+        int first = Math.max(0, all.size() - MAX);
+        return new Silences(
+                all.subList(first, all.size()),
+                Math.max(forgotten, first == 0 ? 0 : all.get(first - 1).getBefore()));
     }
 }

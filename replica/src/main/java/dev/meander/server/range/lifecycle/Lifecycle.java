@@ -271,8 +271,12 @@ public final class Lifecycle {
     }
 
     private void endTenure(Replica replica) {
-        if (replica.kind() == RangeKind.GROUND) {
-            history.released(replica.span(), replica.state().history().lastTime(), persistence.changes());
+        endTenure(replica.descriptor(), replica.state());
+    }
+
+    void endTenure(RangeDescriptor range, RangeState state) {
+        if (RangeKind.of(range) == RangeKind.GROUND) {
+            history.released(Wire.span(range), state.history().lastTime(), persistence.changes());
         }
     }
 

@@ -77,6 +77,7 @@ public final class SplitMergeApplier {
             RangeState state = parent.state().splitOff(Wire.span(part).start(), persistence.changes());
             if (table.wasRemoved(part.getId(), parent.self())) {
                 persistence.changes().deleteRows(Wire.span(part));
+                lifecycle.endTenure(part, state);
                 continue;
             }
             Replica child = lifecycle.create(Lifecycle.newborn(part, parent.self()), state, campaign);

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RangeHistoryTest {
+    private static final long DAY = 2 * Lineage.LIFE_NANOS;
     private static final Drop BIKES =
             Drop.newBuilder().setLayer("bikes").setStamp(7).build();
     private static final DropStep ERASE =
@@ -27,8 +28,17 @@ class RangeHistoryTest {
     void aMergedRangeWasSilentWhenBothWere() {
         RangeHistory merged = merge(withRecordsAt(2, 5), withRecordsAt(3, 5, 6, 9));
 
-        assertThat(LongStream.rangeClosed(1, 10).filter(time -> !merged.wasSilentAt(time)))
+        assertThat(LongStream.rangeClosed(1, 10).filter(time -> !merged.wasSilentAt(time * DAY)))
                 .containsExactly(2L, 3L, 5L, 6L, 9L);
+    }
+
+    @Test
+    void aRangeKnowsWhichSilencesItHasForgotten() {
+        RangeHistory merged = merge(withRecordsAt(LongStream.rangeClosed(1, 66).toArray()), withRecordsAt(66));
+
+        assertThat(merged.remembers(2 * DAY - 1)).isFalse();
+        assertThat(merged.remembers(2 * DAY)).isTrue();
+        assertThat(merged.wasSilentAt(2 * DAY + 1)).isTrue();
     }
 
     @Test
@@ -36,11 +46,11 @@ class RangeHistoryTest {
         RangeHistory merged = merge(withRecordsAt(1).addErased(Cut.newBuilder().setDrop(BIKES)), withRecordsAt(2));
 
         for (long time = 3; time < 5; time++) {
-            merged.begin(firstOfALead(time), Span.GROUND);
+            merged.begin(onDay(time), Span.GROUND);
             merged.dropped(ERASE, Span.GROUND, false, true);
         }
 
-        assertThat(records).map(HistoryRecord::time).containsExactly(3L);
+        assertThat(records).map(HistoryRecord::time).containsExactly(3 * DAY);
     }
 
     private RangeHistory merge(RangeMeta.Builder left, RangeMeta.Builder right) {
@@ -54,13 +64,13 @@ class RangeHistoryTest {
         RangeHistory history = new RangeHistory(
                 HistoryState.newBuilder().setLayers(HistoryRecord.ALL_LAYERS).build(), _ -> {});
         for (long time : times) {
-            history.begin(firstOfALead(time), Span.GROUND);
+            history.begin(onDay(time), Span.GROUND);
             history.dropped(ERASE, Span.GROUND, true, false);
         }
         return history.describe(RangeMeta.newBuilder());
     }
 
-    private static HistoryMark firstOfALead(long time) {
-        return HistoryMark.newBuilder().setTime(time).setLeadBegan(time).build();
+    private static HistoryMark onDay(long time) {
+        return HistoryMark.newBuilder().setTime(time * DAY).setThorough(true).build();
     }
 }
