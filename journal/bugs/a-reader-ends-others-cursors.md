@@ -1,4 +1,4 @@
-# A token that may only read one layer can end other layers' cursors (open)
+# A token that may only read one layer can end other layers' cursors
 
 **Found by** the model that built the grants.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A server has one history, whose blocks mix all layers, and one time up to which it has deleted them.
 
-**No fix was built.** These were weighed:
+These ways were weighed:
 
 | Way | Against |
 |---|---|
@@ -15,4 +15,10 @@
 | Give quiet layers blocks of their own | Each would keep a whole segment of the file from being freed. |
 | Append the quiet layers' records again before a block is deleted | The likeliest. It needs a deletion time for each layer in the saved coverage, in the replies that say what a server lacks, and in the copying of history to new replicas. A mistake there skips changes silently. |
 
-**Test.** `SharedHistoryScenarioTest`, which is expected to fail.
+**Fix.** The last way. A full history takes only from the layers with over half of an equal share, and appends the others' records again (`Thinning`). The coverage has a deletion time for each layer. A new replica first copies what some server has whole, and then the thinned past, whose tenures name the layers that they lack.
+
+Copying thinned history at once would have been simpler. But it would have lost a busy layer's changes which a less busy server still had.
+
+**Cost.** While the history is full, a server reads back each block that has a small layer in it. A busy layer may be left with half of `history.mb`. It works from `meander upgrade` on. A disk below its reserve still deletes all layers alike.
+
+**Test.** `SharedHistoryScenarioTest`, and the small layer of `HistoryChurn`.

@@ -46,6 +46,9 @@ public final class Simulation {
     /** One run in so many has consumers of the change feed. */
     private static final int ONE_FOLLOWED_IN = 3;
 
+    /** One run in so many is followed by a {@link HistoryChurn}, in a cluster of its own. */
+    private static final int ONE_CHURN_IN = 23;
+
     /** Seeds from here on have a load that is heavy on filters, unless they mix two builds. */
     static final long FIRST_FILTERING = 1_000_000_000_000L;
 
@@ -80,6 +83,10 @@ public final class Simulation {
                             seed % ONE_DRILL_IN == 2,
                             seed % ONE_FOLLOWED_IN == 1,
                             seed >= FIRST_FILTERING);
+            if (seed % ONE_CHURN_IN == 11) {
+                world.count("run.history-churn");
+                new HistoryChurn(seed).run();
+            }
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }

@@ -33,9 +33,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.wire.ControlReply;
-import dev.meander.wire.ControlRequest;
-import dev.meander.wire.DrainRequest;
 import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -180,7 +177,7 @@ class FeedScenarioTest {
         }
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MILLIS);
 
-        old.forEach(machine -> drainAndStop(stage, machine));
+        old.forEach(machine -> stage.drainAndStop(machine));
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(300);
@@ -198,7 +195,7 @@ class FeedScenarioTest {
         stage.cluster.network.setCensor(
                 message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
         stage.place(IN_PARIS, next);
-        old.forEach(machine -> isDrained(stage, machine));
+        old.forEach(machine -> stage.isDrained(machine));
         stage.world.runFor(20 * SECONDS);
 
         switch (trouble) {
@@ -212,7 +209,7 @@ class FeedScenarioTest {
         }
         for (int second = 0; second < (trouble.equals("stopped") ? 30 : 60); second++) {
             stage.world.runFor(SECONDS);
-            assertThat(old).noneMatch(machine -> isDrained(stage, machine));
+            assertThat(old).noneMatch(machine -> stage.isDrained(machine));
             assertThat(stage.problems()).noneMatch(problem -> problem.contains("are drained"));
         }
 
@@ -221,7 +218,7 @@ class FeedScenarioTest {
         stage.cluster.machines.stream()
                 .filter(machine -> !stage.cluster.running().contains(machine))
                 .forEach(Machine::start);
-        old.forEach(machine -> drainAndStop(stage, machine));
+        old.forEach(machine -> stage.drainAndStop(machine));
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(1);
     }
@@ -237,7 +234,7 @@ class FeedScenarioTest {
         stage.cluster.network.setCensor(
                 message -> message.getHistory().getPast() ? Message.getDefaultInstance() : message);
         stage.place(IN_PARIS, List.of(next.get(0), old.get(1), old.get(2)));
-        isDrained(stage, old.get(0));
+        stage.isDrained(old.get(0));
         stage.world.runFor(20 * SECONDS);
         stage.place(Key.CONTROL, stage.cluster.machines.subList(0, 3));
         stage.lead(Key.CONTROL, stage.cluster.machines.get(0));
@@ -247,7 +244,7 @@ class FeedScenarioTest {
         stage.lead(Key.CONTROL, stage.cluster.machines.get(1));
         stage.world.runFor(10 * SECONDS);
 
-        assertThat(isDrained(stage, old.get(0))).isFalse();
+        assertThat(stage.isDrained(old.get(0))).isFalse();
     }
 
     @Test
@@ -258,7 +255,7 @@ class FeedScenarioTest {
         dead.stop(true);
         stage.world.runFor(5 * SECONDS);
 
-        for (int second = 0; !isDrained(stage, dead); second++) {
+        for (int second = 0; !stage.isDrained(dead); second++) {
             assertThat(second).isLessThan(20);
             stage.world.runFor(SECONDS);
         }
@@ -269,7 +266,7 @@ class FeedScenarioTest {
         Stage stage = new Stage(30, 7, Map.of("history.mb", "1", "repair.after-ms", "3600000"));
         List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
         fillHistory(stage);
-        old.forEach(machine -> drainAndStop(stage, machine));
+        old.forEach(machine -> stage.drainAndStop(machine));
 
         List<Machine> next = stage.cluster.running();
         next.forEach(machine -> machine.stop(true));
@@ -279,7 +276,7 @@ class FeedScenarioTest {
         stage.place(IN_PARIS, next.subList(1, 4));
         stage.world.runFor(25 * SECONDS);
 
-        assertThat(old).allMatch(machine -> isDrained(stage, machine));
+        assertThat(old).allMatch(machine -> stage.isDrained(machine));
     }
 
     @Test
@@ -295,7 +292,7 @@ class FeedScenarioTest {
         stage.moveAway(IN_PARIS);
         stage.client.writeNow(new Edit(bike(1), PARIS, 200_000, Change.Condition.NONE));
         stage.cluster.network.setCensor(message -> message);
-        old.forEach(machine -> drainAndStop(stage, machine));
+        old.forEach(machine -> stage.drainAndStop(machine));
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(2);
@@ -877,23 +874,6 @@ class FeedScenarioTest {
             stage.client.writeNow(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
         }
         stage.world.runFor(5 * SECONDS);
-    }
-
-    static void drainAndStop(Stage stage, Machine machine) {
-        do {
-            stage.world.runFor(100 * MILLIS);
-            assertThat(stage.world.now()).isLessThan(600 * SECONDS);
-        } while (!isDrained(stage, machine));
-        machine.stop(true);
-    }
-
-    /** Also asks for that. */
-    private static boolean isDrained(Stage stage, Machine machine) {
-        CompletableFuture<ControlReply> reply = stage.client.client.control(ControlRequest.newBuilder()
-                .setDrain(DrainRequest.newBuilder().setName(machine.toString()))
-                .build());
-        stage.cluster.await("an answer", 30, reply::isDone);
-        return reply.join().getDrain().getDone();
     }
 
     /** Each of its servers finds that a new block is damaged. */

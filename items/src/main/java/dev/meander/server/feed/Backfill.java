@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  * stays on as many servers as its range has. It runs after the move or repair, and holds up neither.
  *
  * <p>A <em>pass</em> takes all gaps together, earliest first, since a source reads its whole file for any keys. Nothing of
- * it is saved but the coverage, which shows what is left.
+ * it is saved but the coverage, which shows what is left. It first copies what some server has of all layers. It then goes over the
+ * remaining gaps again, for the layers that have not been thinned out.
  */
 final class Backfill {
     /** It rests so many times as long as each page took, which bounds its share of both servers. */
@@ -62,6 +64,9 @@ final class Backfill {
     private long retryNanos = Long.MAX_VALUE;
     private boolean running;
 
+    /** The layers of which a source must have every record: at first all, and then none. */
+    private long layers;
+
     Backfill(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
@@ -74,7 +79,8 @@ final class Backfill {
             retryNanos = Long.MAX_VALUE;
             silent.clear();
             owing.clear();
-            gaps = findGaps();
+            layers = HistoryRecord.ALL_LAYERS;
+            gaps = findGaps(layers);
             next();
         }
     }
@@ -82,7 +88,7 @@ final class Backfill {
     /** The nodes that may have history which this server needs, and does not have on its disk. */
     Set<Long> sources() {
         Set<Long> nodes = new TreeSet<>(Sets.union(owing, unsaved));
-        Iterables.concat(gaps, hasNewTenure() ? findGaps() : List.of()).forEach(gap -> nodes.addAll(gap.holders()));
+        Iterables.concat(gaps, hasNewTenure() ? findGaps(0) : List.of()).forEach(gap -> nodes.addAll(gap.holders()));
         nodes.remove(services.node());
         return nodes;
     }
@@ -91,13 +97,13 @@ final class Backfill {
         return tenuresSeen != log.coverage().tenuresBegun();
     }
 
-    private List<Gap> findGaps() {
+    private List<Gap> findGaps(long ofLayers) {
         List<Gap> found = new ArrayList<>();
         for (Replica replica : replicas.overlapping(Span.GROUND)) {
-            for (Tenure tenure : log.coverage().current(replica.span())) {
+            for (Tenure tenure : log.coverage().current(replica.span(), 0)) {
                 Set<Long> holders = RangeMerge.nodes(replica.descriptor());
                 holders.addAll(tenure.getEarlierList());
-                Gap.before(tenure, holders).leftBy(log.coverage()).forEach(found::add);
+                Gap.before(tenure, holders).leftBy(log.coverage(), ofLayers).forEach(found::add);
             }
         }
         return found;
@@ -120,6 +126,10 @@ final class Backfill {
                             .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
                             .sorted(Comparator.comparing(gap -> gap.span().start()))
                             .toList());
+        } else if (layers != 0 && owing.isEmpty() && services.version().current() >= Protocol.SINCE_0_6) {
+            layers = 0;
+            gaps = findGaps(layers);
+            next();
         } else if (!unsaved.isEmpty()) {
             running = true;
             save(() -> running = false);
@@ -136,17 +146,21 @@ final class Backfill {
 
     /** What is left of it that some server may have. */
     private Stream<Gap> askable(Gap whole) {
-        return whole.leftBy(log.coverage())
+        return whole.leftBy(log.coverage(), layers)
                 .flatMap(gap -> sourceOf(gap) != 0 ? Stream.of(gap) : askable(withoutStart(gap)));
     }
 
     private Gap withoutStart(Gap gap) {
-        if (gap.offeredFrom() > log.coverage().trimmed(gap.span())) {
+        if (gap.offeredFrom() > log.coverage().trimmed(gap.span(), layers)) {
             List<Long> unheard = gap.unasked().filter(silent::contains).toList();
             if (gap.isStartMissed() && !unheard.isEmpty()) {
                 owing.addAll(unheard);
             } else {
-                log.giveUp(gap.span(), gap.offeredFrom(), replicas.persistence().changes());
+                log.giveUp(
+                        gap.span(),
+                        layers,
+                        gap.offeredFrom(),
+                        replicas.persistence().changes());
             }
         }
         return gap.from(gap.offeredFrom());
@@ -162,6 +176,7 @@ final class Backfill {
     private void ask(long source, List<Gap> asked) {
         HistoryRequest.Builder request = HistoryRequest.newBuilder()
                 .setPast(true)
+                .setThinned(layers == 0)
                 .setDepartures(true)
                 .setHomes(Wire.of(Span.HOMES))
                 .setAfter(asked.getFirst().after())
@@ -224,6 +239,7 @@ final class Backfill {
                     keys,
                     asked.getFirst().after(),
                     reply.getThrough(),
+                    reply.getWithout(),
                     replicas.persistence().changes());
             unsaved.add(source);
         }

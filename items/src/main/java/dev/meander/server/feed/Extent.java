@@ -42,6 +42,10 @@ final class Extent {
     private final Replicas replicas;
     private final HistoryRequest request;
     private final long layers;
+
+    /** Those of which the reply must have every record. */
+    private final long wholeLayers;
+
     private final Set<RangeHint> hints = new LinkedHashSet<>();
     private final long arrivedNanos;
     private boolean early;
@@ -56,6 +60,7 @@ final class Extent {
         this.replicas = replicas;
         this.request = request;
         this.layers = HistoryRecord.layerBits(request.getLayersList());
+        this.wholeLayers = request.getPast() && request.getThinned() ? 0 : layers;
         reply.setThrough(request.getUntil()).setWasSilent(request.getLastRecord() != 0);
         if (isFirst()) {
             // Not the last record's time: a merge may since have brought keys that were not being recorded.
@@ -170,7 +175,7 @@ final class Extent {
             return;
         }
         SpanSet unrecorded = new SpanSet(List.of(part));
-        for (Tenure tenure : replicas.history.coverage().current(part)) {
+        for (Tenure tenure : replicas.history.coverage().current(part, wholeLayers)) {
             Span span = Wire.span(tenure.getSpan());
             unrecorded.remove(span);
             if (tenure.getFrom() <= request.getAfter()) {
@@ -196,11 +201,11 @@ final class Extent {
 
     private void addPast(Span span) {
         Coverage coverage = replicas.history.coverage();
-        List<Tenure> tenures = new ArrayList<>(coverage.ended(span));
+        List<Tenure> tenures = new ArrayList<>(coverage.ended(span, wholeLayers));
         SpanSet behind = new SpanSet();
         for (Replica replica : replicas.overlapping(span)) {
             long last = replica.state().history().lastTime();
-            for (Tenure tenure : coverage.current(replica.span().intersect(span))) {
+            for (Tenure tenure : coverage.current(replica.span().intersect(span), wholeLayers)) {
                 tenures.add(tenure.toBuilder().setTo(last).build());
             }
             if (last <= request.getAfter()) {
@@ -220,8 +225,13 @@ final class Extent {
             } else if (tenure.getTo() > request.getAfter()) {
                 keys.add(Wire.span(tenure.getSpan()));
                 rest.remove(Wire.span(tenure.getSpan()));
-                reply.setThrough(Math.min(reply.getThrough(), tenure.getTo()));
+                reply.setThrough(Math.min(reply.getThrough(), tenure.getTo()))
+                        .setWithout(reply.getWithout() | (wholeLayers == 0 ? tenure.getWithout() : 0));
             }
+        }
+        if (wholeLayers == 0) {
+            reply.setWithout(reply.getWithout() | coverage.thinnedAfter(request.getAfter()))
+                    .setThrough(Math.min(reply.getThrough(), coverage.thinnedAlikeUntil(request.getAfter())));
         }
         // A replica that is behind may yet apply what is asked for.
         rest.spans()
@@ -244,7 +254,7 @@ final class Extent {
         return reply.addMissesBuilder()
                 .setIndex(index)
                 .setSpan(Wire.of(span))
-                .setTrimmed(replicas.history.coverage().trimmed(span))
+                .setTrimmed(replicas.history.coverage().trimmed(span, wholeLayers))
                 .setOutdated(replicas.history.coverage().isOutdated(request.getAfter()));
     }
 }

@@ -53,15 +53,15 @@ record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked
         return Sets.difference(holders, asked).stream();
     }
 
-    /** Its parts, each from the first time that the server neither has nor has deleted. */
-    Stream<Gap> leftBy(Coverage coverage) {
+    /** Its parts, each from the first time that the server neither has nor has deleted of one of these layers. */
+    Stream<Gap> leftBy(Coverage coverage, long layers) {
         if (after >= until) {
             return Stream.empty();
         }
-        if (after < coverage.trimmed()) {
-            return from(coverage.trimmed()).leftBy(coverage);
+        if (after < coverage.trimmed(layers)) {
+            return from(coverage.trimmed(layers)).leftBy(coverage, layers);
         }
-        for (Tenure had : coverage.ended(span)) {
+        for (Tenure had : coverage.ended(span, 0)) {
             if (had.getFrom() <= after && after < had.getTo()) {
                 Span keys = Wire.span(had.getSpan());
                 SpanSet others = new SpanSet(Set.of(span));
@@ -69,7 +69,7 @@ record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked
                 return Stream.concat(
                                 Stream.of(within(keys).from(had.getTo())),
                                 others.spans().stream().map(this::within))
-                        .flatMap(part -> part.leftBy(coverage));
+                        .flatMap(part -> part.leftBy(coverage, layers));
             }
         }
         return Stream.of(this);
@@ -77,7 +77,7 @@ record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked
 
     /** Of such a part: up to which time the server has none of it. A record must not be in its history twice. */
     long firstEnd(Coverage coverage) {
-        return coverage.ended(span).stream()
+        return coverage.ended(span, 0).stream()
                 .mapToLong(Tenure::getFrom)
                 .filter(from -> from > after)
                 .reduce(until, Math::min);

@@ -8,6 +8,9 @@ import dev.meander.storage.HistoryEdit;
 import dev.meander.wire.HistoryBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,12 @@ public final class Block {
     private long minVersion = Long.MAX_VALUE;
     private long layers;
     private byte @Nullable [] bytes;
+
+    /** By the number of a layer's bit. */
+    final int[] layerBytes = new int[Long.SIZE];
+
+    /** It holds what was left of thinned blocks, and has their age. */
+    boolean remnant;
 
     /** When it was last saved, by the log's clock, and the {@link Changes#number} of that. */
     long savedMillis;
@@ -48,6 +57,17 @@ public final class Block {
         this.minVersion = saved.getMinVersion();
         this.layers = saved.getLayers();
         this.savedMillis = saved.getSavedMs();
+        this.remnant = saved.getRemnant();
+        Iterator<Integer> sizes = saved.getLayerBytesList().iterator();
+        bitsOf(layers).forEach(bit -> layerBytes[bit] = sizes.hasNext() ? sizes.next() : length);
+    }
+
+    static IntStream bitsOf(long layers) {
+        return BitSet.valueOf(new long[] {layers}).stream();
+    }
+
+    long layers() {
+        return layers;
     }
 
     public int length() {
@@ -88,7 +108,9 @@ public final class Block {
         minTime = Math.min(minTime, record.time());
         maxTime = Math.max(maxTime, record.time());
         minVersion = Math.min(minVersion, record.isOfItem() ? record.version() : 0);
-        layers |= record.layerBits();
+        long bits = record.layerBits();
+        layers |= bits;
+        layerBytes[Long.numberOfTrailingZeros(bits)] += record.length();
     }
 
     boolean isSaved() {
@@ -101,7 +123,7 @@ public final class Block {
         changes.editHistory(
                 new HistoryEdit.Append(offset + savedLength, ByteBuffer.wrap(all, savedLength, length - savedLength)));
         savedLength = length;
-        savedMillis = nowMillis;
+        savedMillis = remnant ? savedMillis : nowMillis;
         savedIn = changes.number();
         checksum = checksumOf(all);
         return HistoryBlock.newBuilder()
@@ -114,6 +136,9 @@ public final class Block {
                 .setMinVersion(minVersion)
                 .setLayers(layers)
                 .setSavedMs(savedMillis)
+                .addAllLayerBytes(
+                        bitsOf(layers).mapToObj(bit -> layerBytes[bit]).toList())
+                .setRemnant(remnant)
                 .build();
     }
 

@@ -5,19 +5,23 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.HistoryCoverage.Tenure;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +41,12 @@ public final class Coverage {
     /** By key: up to which time the servers that were asked for its history no longer had it. */
     private final RangeMap<Key, Long> gone = TreeRangeMap.create();
 
+    /** Likewise, of any layer at all. */
+    private final RangeMap<Key, Long> whollyGone = TreeRangeMap.create();
+
+    /** By the number of a layer's bit: up to which time its records have made room for others. */
+    private final long[] thinned;
+
     private long trimmed;
     private long outdated;
     private long tenuresBegun;
@@ -49,9 +59,11 @@ public final class Coverage {
 
     Coverage(HistoryCoverage saved) {
         trimmed = saved.getTrimmed();
+        thinned = Arrays.copyOf(Longs.toArray(saved.getThinnedList()), Long.SIZE);
         outdated = saved.getOutdated();
         savedOffset = saved.getOffset();
-        saved.getGoneList().forEach(each -> gone.put(rangeOf(Wire.span(each.getSpan())), each.getTo()));
+        saved.getGoneList()
+                .forEach(each -> gone(~each.getWithout()).put(rangeOf(Wire.span(each.getSpan())), each.getTo()));
         if (!saved.getExplicit()) {
             loaded.put(rangeOf(Span.GROUND), Tenure.getDefaultInstance());
         }
@@ -66,21 +78,51 @@ public final class Coverage {
         }
     }
 
-    /** No history up to this time is kept. */
-    public long trimmed() {
-        return trimmed;
+    /** Up to this time the history of some of these layers is not kept. With no layer, that of none is. */
+    public long trimmed(long layers) {
+        return Math.max(trimmed, thinned(layers));
+    }
+
+    /** The layers that have been thinned out just after this time. */
+    public long thinnedAfter(long time) {
+        return bitsThinnedAfter(time).mapToLong(bit -> 1L << bit).sum();
+    }
+
+    /** Up to which time all those have. */
+    public long thinnedAlikeUntil(long time) {
+        return bitsThinnedAfter(time).mapToLong(bit -> thinned[bit]).min().orElse(Long.MAX_VALUE);
+    }
+
+    private IntStream bitsThinnedAfter(long time) {
+        return IntStream.range(0, Long.SIZE).filter(bit -> thinned[bit] > time);
+    }
+
+    private long thinned(long layers) {
+        long time = 0;
+        for (long rest = layers; rest != 0; rest &= rest - 1) {
+            time = Math.max(time, thinned[Long.numberOfTrailingZeros(rest)]);
+        }
+        return time;
+    }
+
+    void thin(long layers, long time) {
+        Block.bitsOf(layers).forEach(bit -> thinned[bit] = Math.max(thinned[bit], time));
     }
 
     /** Up to which time the history of all these keys is known to be deleted, here or where it would be copied from. */
-    public long trimmed(Span keys) {
-        Map<Range<Key>, Long> parts = gone.subRangeMap(rangeOf(keys)).asMapOfRanges();
+    public long trimmed(Span keys, long layers) {
+        Map<Range<Key>, Long> parts = gone(layers).subRangeMap(rangeOf(keys)).asMapOfRanges();
         return ImmutableRangeSet.unionOf(parts.keySet()).encloses(rangeOf(keys))
-                ? Math.max(trimmed, Collections.min(parts.values()))
-                : trimmed;
+                ? Math.max(trimmed(layers), Collections.min(parts.values()))
+                : trimmed(layers);
     }
 
-    void giveUp(Span keys, long time) {
-        gone.merge(rangeOf(keys), time, Math::max);
+    private RangeMap<Key, Long> gone(long layers) {
+        return layers == 0 ? whollyGone : gone;
+    }
+
+    void giveUp(Span keys, long layers, long time) {
+        gone(layers).merge(rangeOf(keys), time, Math::max);
     }
 
     /** Since the start. */
@@ -97,20 +139,21 @@ public final class Coverage {
         outdated = Math.max(outdated, time);
     }
 
-    /** The tenures of the replicas that have these keys now. Each is cut to what is left of it. */
-    public List<Tenure> current(Span keys) {
+    /** The tenures of the replicas that have these keys now. Each is cut to what is left of it for these layers. */
+    public List<Tenure> current(Span keys, long layers) {
         List<Tenure> tenures = new ArrayList<>();
         current.subRangeMap(rangeOf(keys))
                 .asMapOfRanges()
-                .forEach((part, tenure) -> tenures.add(cut(tenure, spanOf(part))));
+                .forEach((part, tenure) -> tenures.add(cut(tenure, spanOf(part), layers)));
         return tenures;
     }
 
     /** Likewise those that have ended. They may overlap, and leave keys out. */
-    public List<Tenure> ended(Span keys) {
+    public List<Tenure> ended(Span keys, long layers) {
         return ended.stream()
                 .filter(tenure -> Wire.span(tenure.getSpan()).overlaps(keys))
-                .map(tenure -> cut(tenure, Wire.span(tenure.getSpan()).intersect(keys)))
+                .filter(tenure -> (tenure.getWithout() & layers) == 0 && tenure.getTo() > thinned(layers))
+                .map(tenure -> cut(tenure, Wire.span(tenure.getSpan()).intersect(keys), layers))
                 .toList();
     }
 
@@ -126,7 +169,7 @@ public final class Coverage {
     @CanIgnoreReturnValue
     boolean begin(RangeDescriptor range, long time) {
         SpanSet keys = new SpanSet(List.of(Wire.span(range)));
-        current(Wire.span(range)).forEach(tenure -> keys.remove(Wire.span(tenure.getSpan())));
+        current(Wire.span(range), 0).forEach(tenure -> keys.remove(Wire.span(tenure.getSpan())));
         Tenure.Builder tenure = Tenure.newBuilder().setFrom(time);
         Wire.replicas(range.getMembers()).forEach(member -> tenure.addEarlier(Ids.nodeOf(member)));
         for (Span span : keys.spans()) {
@@ -137,20 +180,22 @@ public final class Coverage {
     }
 
     void end(Span span, long time) {
-        current(span).stream()
+        current(span, 0).stream()
                 .filter(tenure -> time > trimmed && tenure.getFrom() <= time)
                 .forEach(tenure -> ended.add(tenure.toBuilder().setTo(time).build()));
         current.remove(rangeOf(span));
     }
 
-    void add(Span span, long after, long through) {
+    void add(Span span, long after, long through, long without) {
         Tenure before = ended.stream()
-                .filter(tenure ->
-                        tenure.getTo() == after && Wire.span(tenure.getSpan()).equals(span))
+                .filter(tenure -> tenure.getTo() == after
+                        && tenure.getWithout() == without
+                        && Wire.span(tenure.getSpan()).equals(span))
                 .findAny()
                 .orElseGet(() -> Tenure.newBuilder()
                         .setSpan(Wire.of(span))
                         .setFrom(after)
+                        .setWithout(without)
                         .build());
         ended.remove(before);
         ended.add(before.toBuilder().setTo(through).build());
@@ -177,27 +222,34 @@ public final class Coverage {
     /** Also forgets the tenures whose records are gone, and how those began that are older than the retention. */
     HistoryCoverage.Builder save() {
         ended.removeIf(tenure -> tenure.getTo() <= trimmed);
-        gone.asMapOfRanges().values().removeIf(time -> time <= trimmed);
         ImmutableMap.copyOf(current.asMapOfRanges()).forEach((keys, tenure) -> {
             if (tenure.getFrom() <= outdated) {
                 current.putCoalescing(keys, Tenure.getDefaultInstance());
             }
         });
         HistoryCoverage.Builder saved = HistoryCoverage.newBuilder();
-        gone.asMapOfRanges()
-                .forEach((keys, time) ->
-                        saved.addGoneBuilder().setSpan(Wire.of(spanOf(keys))).setTo(time));
+        for (long layers : List.of(HistoryRecord.ALL_LAYERS, 0L)) {
+            Map<Range<Key>, Long> times = gone(layers).asMapOfRanges();
+            times.values().removeIf(time -> time <= trimmed);
+            times.forEach((keys, time) -> saved.addGoneBuilder()
+                    .setSpan(Wire.of(spanOf(keys)))
+                    .setTo(time)
+                    .setWithout(~layers));
+        }
+        if (thinnedAfter(trimmed) != 0) {
+            saved.addAllThinned(Longs.asList(thinned));
+        }
         return saved.setTrimmed(trimmed).setOutdated(outdated).addAllTenures(all().toList());
     }
 
     private Stream<Tenure> all() {
-        return Stream.concat(current(Span.GROUND).stream(), ended.stream());
+        return Stream.concat(current(Span.GROUND, 0).stream(), ended.stream());
     }
 
-    private Tenure cut(Tenure tenure, Span keys) {
+    private Tenure cut(Tenure tenure, Span keys, long layers) {
         return tenure.toBuilder()
                 .setSpan(Wire.of(keys))
-                .setFrom(Math.max(trimmed, tenure.getFrom()))
+                .setFrom(Math.max(trimmed(layers), tenure.getFrom()))
                 .build();
     }
 

@@ -1,5 +1,6 @@
 package dev.meander.server.range.history;
 
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
@@ -22,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +72,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private long evictedTime;
 
     private @Nullable Runnable onAppend;
+    private @Nullable Thinning thinning;
 
     /** @param saved the manifest's records that it {@link #owns} */
     public HistoryLog(Services services, Disk disk, Map<Long, byte[]> saved) {
@@ -83,8 +87,9 @@ public final class HistoryLog implements RangeHistory.Log {
                 .filter(record -> record.getKey() >= MAX_BLOCKS)
                 .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
                 .forEach(blocks::add);
-        offsetMillis = (blocks.isEmpty() ? 0 : blocks.getLast().savedMillis)
-                - services.loop().nanos() / 1_000_000;
+        offsetMillis =
+                blocks.stream().mapToLong(block -> block.savedMillis).max().orElse(0)
+                        - services.loop().nanos() / 1_000_000;
         evictedTime = blocks.stream().mapToLong(Block::maxTime).max().orElse(0);
         bytes = blocks.stream().mapToLong(Block::length).sum();
         openBlock(blocks.isEmpty() ? coverage.savedOffset : end());
@@ -123,7 +128,7 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     public HistoryUse use(int waitingFeeds) {
-        long saved = blocks.getFirst().savedMillis;
+        long saved = Iterables.find(blocks, block -> !block.remnant).savedMillis;
         return new HistoryUse(bytes(), maxBytes, saved == 0 ? 0 : millis() - saved, waitingFeeds);
     }
 
@@ -164,7 +169,7 @@ public final class HistoryLog implements RangeHistory.Log {
                 done.accept(read);
                 return;
             }
-            if (coverage.trim(block.maxTime())) {
+            if (blocks.contains(block) && coverage.trim(block.maxTime())) {
                 services.counters().count(Counters.Event.HISTORY_BLOCKS_DAMAGED);
                 LOG.warn("a block of the history is damaged or missing; feeds that need it ask other servers");
             }
@@ -191,9 +196,9 @@ public final class HistoryLog implements RangeHistory.Log {
         saveCoverage(changes);
     }
 
-    /** The history of these keys up to that time is not to be had. */
-    public void giveUp(Span keys, long time, Changes changes) {
-        coverage.giveUp(keys, time);
+    /** The history of these keys up to that time is not to be had with all these layers. */
+    public void giveUp(Span keys, long layers, long time, Changes changes) {
+        coverage.giveUp(keys, layers, time);
         saveCoverage(changes);
     }
 
@@ -207,11 +212,20 @@ public final class HistoryLog implements RangeHistory.Log {
         return cachedBytes > 4L * CACHED_BLOCKS * blockBytes;
     }
 
+    /** Takes all the records of these keys between two times, of which it has none, but for those of some layers. */
+    public void copied(
+            List<HistoryRecord> records, SpanSet keys, long after, long through, long without, Changes changes) {
+        appendOld(records);
+        keys.spans().forEach(span -> coverage.add(span, after, through, without));
+        save(changes);
+        saveCoverage(changes);
+    }
+
     /**
-     * Takes all the records of these keys between two times, of which it has none. They get blocks of their own, since one
-     * with old and new times would be read for every time between. Each has its own segment, so that its space is freed when it goes.
+     * They get blocks of their own, since one with old and new times would be read for every time between. Each has its own
+     * segment, so that its space is freed when it goes.
      */
-    public void copied(List<HistoryRecord> records, SpanSet keys, long after, long through, Changes changes) {
+    private void appendOld(List<HistoryRecord> records) {
         if (!records.isEmpty()) {
             openSegment();
             for (HistoryRecord record :
@@ -223,9 +237,6 @@ public final class HistoryLog implements RangeHistory.Log {
             }
             openSegment();
         }
-        keys.spans().forEach(span -> coverage.add(span, after, through));
-        save(changes);
-        saveCoverage(changes);
     }
 
     @Override
@@ -259,28 +270,85 @@ public final class HistoryLog implements RangeHistory.Log {
             cachedBytes -= cached.getFirst().length();
             cached.remove().evict();
         }
-        int before = blocks.size();
-        long room = disk.hasRoom() || disk.awaitsRoom()
-                ? maxBytes
-                : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
-        while (isClosed(blocks.getFirst()) && now - blocks.getFirst().savedMillis > retentionMillis) {
-            coverage.outdate(blocks.getFirst().maxTime());
-            delete(blocks.getFirst(), changes);
+        boolean diskHasRoom = disk.hasRoom() || disk.awaitsRoom();
+        boolean thins = diskHasRoom && services.version().current() >= Protocol.SINCE_0_6;
+        if (thins) {
+            thin(changes);
         }
-        while (bytes > room || blocks.size() < before) {
-            Block oldest = blocks.stream()
-                    .filter(this::isClosed)
-                    .min(Comparator.comparingLong(Block::maxTime))
-                    .orElse(null);
-            if (oldest == null || (bytes <= room && oldest.maxTime() > coverage.trimmed())) {
-                break;
-            }
-            delete(oldest, changes);
+        int before = blocks.size();
+        long room = thins
+                ? Long.MAX_VALUE
+                : diskHasRoom
+                        ? maxBytes
+                        : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
+        for (Block old : blocks.stream()
+                .filter(block -> now - block.savedMillis > retentionMillis && isClosed(block))
+                .toList()) {
+            coverage.outdate(old.maxTime());
+            delete(old, changes);
+        }
+        if (bytes > room || blocks.size() < before) {
+            closedOldestFirst()
+                    .takeWhile(oldest -> bytes > room || oldest.maxTime() <= coverage.trimmed(0))
+                    .forEach(oldest -> delete(oldest, changes));
         }
         boolean aged = coverage.age(now, retentionMillis);
         if (aged || blocks.size() < before) {
             saveCoverage(changes);
         }
+    }
+
+    private void thin(Changes changes) {
+        finishThinning(changes);
+        if (thinning != null || bytes <= maxBytes) {
+            return;
+        }
+        Thinning next = new Thinning(this, blocks, maxBytes, bytes - maxBytes + (long) CACHED_BLOCKS * blockBytes);
+        // Any other block would keep its segment from being freed. And a remnant must move on before its id is needed.
+        closedOldestFirst()
+                .filter(block -> !block.remnant
+                        || (block.layers() & next.large) != 0
+                        || blocks.getLast().serial - block.serial > MAX_BLOCKS / 2)
+                .takeWhile(_ -> next.wantsMore())
+                .forEach(next::add);
+        thinning = next.spared.isEmpty() ? null : next;
+        finishThinning(changes);
+    }
+
+    private void finishThinning(Changes changes) {
+        Thinning done = thinning;
+        if (done == null || !done.isDone()) {
+            return;
+        }
+        thinning = null;
+        long grain = Math.max(1, retentionMillis / BLOCKS_PER_RETENTION);
+        Map<Long, List<HistoryRecord>> byAge = new TreeMap<>();
+        done.spared.keySet().retainAll(blocks);
+        done.spared.forEach((block, records) -> {
+            coverage.thin(block.layers() & done.large, block.maxTime());
+            services.counters().count(Counters.Event.HISTORY_BLOCKS_DELETED_EARLY);
+            remove(block, changes);
+            byAge.computeIfAbsent(Math.ceilDiv(block.savedMillis, grain) * grain, _ -> new ArrayList<>())
+                    .addAll(records);
+        });
+        byAge.forEach((savedMillis, records) -> {
+            if (!records.isEmpty()) {
+                openSegment();
+                Block first = blocks.getLast();
+                appendOld(records);
+                for (Block block : blocks.subSet(first, blocks.getLast())) {
+                    block.remnant = true;
+                    block.savedMillis = Math.min(savedMillis, millis());
+                }
+            }
+        });
+        save(changes);
+        saveCoverage(changes);
+    }
+
+    /** Of a copy. */
+    private Stream<Block> closedOldestFirst() {
+        return List.copyOf(blocks).stream().filter(this::isClosed).sorted(Comparator.comparingLong(Block::maxTime));
     }
 
     private long millis() {
@@ -300,14 +368,18 @@ public final class HistoryLog implements RangeHistory.Log {
         return blocks.getLast().serial - blocks.getFirst().serial >= MAX_BLOCKS;
     }
 
-    /** Not the last. */
     private void delete(Block block, Changes changes) {
-        blocks.remove(block);
-        bytes -= block.length();
-        cachedBytes -= cached.remove(block) ? block.length() : 0;
         if (coverage.trim(block.maxTime()) && !coverage.isOutdated(block.maxTime() - 1)) {
             services.counters().count(Counters.Event.HISTORY_BLOCKS_DELETED_EARLY);
         }
+        remove(block, changes);
+    }
+
+    /** Not the last. */
+    private void remove(Block block, Changes changes) {
+        blocks.remove(block);
+        bytes -= block.length();
+        cachedBytes -= cached.remove(block) ? block.length() : 0;
         changes.deleteRecord(recordOf(block));
         Block before = blocks.lower(block);
         changes.editHistory(new HistoryEdit.Delete(

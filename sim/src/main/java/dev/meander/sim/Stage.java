@@ -1,7 +1,8 @@
 package dev.meander.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static com.google.common.base.Verify.verify;
 
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
@@ -19,8 +20,11 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import dev.meander.wire.ClusterStatus;
+import dev.meander.wire.ControlRequest;
+import dev.meander.wire.DrainRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
@@ -90,7 +94,14 @@ final class Stage {
     }
 
     void put(Name name, Point place) {
-        assertThat(client.writeNow(Edit.put(name, place)).error()).isNull();
+        save(Edit.put(name, place));
+    }
+
+    void save(Edit edit) {
+        MeanderException error = client.writeNow(edit).error();
+        if (error != null) {
+            throw new Violation("liveness", "a write failed: " + error);
+        }
     }
 
     void populate(int bikes) {
@@ -154,7 +165,7 @@ final class Stage {
     void placeHomes(List<Machine> targets) {
         int rounds = 0;
         do {
-            assertThat(++rounds).as("rounds of placing the homes").isLessThan(100);
+            verify(++rounds < 100, "too many rounds of placing the homes");
             cluster.ranges(Span.HOMES).forEach(home -> place(Wire.span(home).start(), targets));
             world.runFor(2 * World.SECONDS);
         } while (!cluster.ranges(Span.HOMES).stream().allMatch(home -> targets.containsAll(cluster.holders(home))));
@@ -169,6 +180,29 @@ final class Stage {
                         .filter(machine -> !holders.contains(machine))
                         .limit(3)
                         .toList());
+    }
+
+    void drainAndStop(Machine machine) {
+        long end = world.now() + 600 * World.SECONDS;
+        do {
+            world.runFor(100 * World.MILLIS);
+            verify(world.now() < end, "the drain of %s never ends", machine);
+        } while (!isDrained(machine));
+        machine.stop(true);
+    }
+
+    /** Also asks for that. */
+    boolean isDrained(Machine machine) {
+        return await(client.client.control(ControlRequest.newBuilder()
+                        .setDrain(DrainRequest.newBuilder().setName(machine.toString()))
+                        .build()))
+                .getDrain()
+                .getDone();
+    }
+
+    <T> T await(CompletableFuture<T> call) {
+        cluster.await("an answer", 30, call::isDone);
+        return call.join();
     }
 
     /** What `status` says is wrong. */
