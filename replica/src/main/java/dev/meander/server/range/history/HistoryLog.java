@@ -1,6 +1,5 @@
 package dev.meander.server.range.history;
 
-import com.google.common.collect.Iterables;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
@@ -128,7 +127,7 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     public HistoryUse use(int waitingFeeds) {
-        long saved = Iterables.find(blocks, block -> !block.remnant).savedMillis;
+        long saved = blocks.stream().filter(block -> !block.remnant).findFirst().orElseThrow().savedMillis;
         return new HistoryUse(bytes(), maxBytes, saved == 0 ? 0 : millis() - saved, waitingFeeds);
     }
 
