@@ -100,6 +100,7 @@ final class GrantCommands {
                                     "Not heard from: " + String.join(", ", silent)
                                             + ". A server that is running, but cut off, may honour the token for another minute.");
                 }
+                terminal().say("Earlier disk snapshots still have this grant. If you restore them, revoke it again.");
                 if (json) {
                     terminal().printJson(ImmutableMap.of("revoked", name, "silent", silent));
                 } else {

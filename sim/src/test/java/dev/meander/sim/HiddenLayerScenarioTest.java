@@ -28,6 +28,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.load.SimClient;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.AccessGrant.Right;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
@@ -96,6 +97,19 @@ class HiddenLayerScenarioTest {
         assertThat(stage.cluster.total("splits_by_load")).isPositive();
         ask(AsyncClient::status);
         assertThat(leaks).isEmpty();
+    }
+
+    @Test
+    void norAtAPileOfHiddenItems() {
+        start(Map.of("range.max-items", "100"));
+        Point spot = place();
+        for (int i = 0; i < 300; i++) {
+            Write write = hidden("patient-" + i, spot, 0);
+            call(stage.client, client -> client.write(write));
+        }
+        stage.rest();
+        ask(AsyncClient::status);
+        KnownIssue.shows("a key in", () -> assertThat(leaks).isEmpty());
     }
 
     private void start(Map<String, String> settings) {

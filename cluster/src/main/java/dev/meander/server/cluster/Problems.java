@@ -284,7 +284,7 @@ final class Problems {
         add(
                 List.copyOf(barriers),
                 "Writes, repairs and rebalancing are paused for disk snapshots, by barrier",
-                "They go on after `meander snapshot end`, or when the barrier lapses. If disks have been restored, run `meander recover` instead.");
+                "They go on after `meander snapshot end`, or when the barrier lapses. If disks have been restored, run `meander recover` instead, and revoke again any grant that was revoked since.");
         add(leaderless, "Ranges that are choosing a leader", "If it lasts, check the network between their servers.");
         if (!tiled) {
             problems.add(problem(
