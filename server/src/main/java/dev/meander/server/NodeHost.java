@@ -195,7 +195,7 @@ final class NodeHost implements Host {
 
     @Override
     public boolean hasRoomToSpare() {
-        return replicas.persistence().hasRoomToSpare();
+        return replicas.hasRoomToSpare();
     }
 
     @Override

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -75,18 +75,21 @@ class EvacuationScenarioTest {
         assertThat(heldBy(tight)).allMatch(span -> before.stream().anyMatch(held -> held.contains(span.start())));
     }
 
-    /** It is tight after one range, and its margin is smaller than all the copies that are ordered at once. */
+    /** It has room to spare, but not for all the copies that are ordered at once. */
     @Test
-    void aSmallDiskIsGivenMoreThanItHasRoomFor() {
+    void aSmallDiskIsGivenNoMoreThanItHasRoomFor() {
+        stage.cluster.network.setCensor(message -> message.hasSnapshot() ? Message.getDefaultInstance() : message);
         stage.cluster.startServers(1);
         Machine small = stage.cluster.machines.getLast();
-        stage.cluster.network.tap(
-                (_, to, message) -> small.drive.tight |= to == small.computer && message.hasSnapshot());
+        small.drive.bytesForNewReplicas = 3000;
+        stage.cluster.network.setCensor(message -> message);
         stage.world.runFor(30 * SECONDS);
+
         assertThat(heldBy(small)).isNotEmpty();
-        KnownIssue.shows(
-                "its replicas",
-                () -> assertThat(heldBy(small)).as("its replicas").hasSize(1));
+        assertThat(small.drive.stagedBytes).isLessThanOrEqualTo(small.drive.bytesForNewReplicas);
+        assertThat(stage.cluster.ranges(Span.ALL))
+                .as("no move waits for it")
+                .allMatch(range -> range.getJoining() == 0);
     }
 
     private List<Machine> holdersOfSomeGround() {

@@ -87,6 +87,48 @@ class FullFollowerScenarioTest {
         assertThat(full.drive.mayGiveUpRows).isEqualTo(!alone);
     }
 
+    /** The puts that it has no room for stand before the deletes in its leader's log. */
+    @Test
+    void itLogsNothingThatItCouldNotRetireAndDeletesReachItAsACopy() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Machine full = stage.cluster.machines.getLast();
+        for (int i = 0; i < 20; i++) {
+            if (i == 10) {
+                stage.rest();
+                assertThat(full.host().hasCaughtUp()).isTrue();
+                full.drive.nearlyFull++;
+                full.drive.belowHalfTheReserve = true;
+                stage.world.runFor(5 * SECONDS);
+                full.drive.freeBytes = 2 * CRATE_BYTES;
+            }
+            Edit crate = new Edit(bike(i), PARIS, CRATE_BYTES, Condition.NONE);
+            assertThat(stage.client.writeNow(crate).error()).isNull();
+        }
+        stage.world.runFor(5 * SECONDS);
+        assertThat(cratesOn(full)).isEqualTo(10);
+        assertThat(full.host().hasCaughtUp()).isFalse();
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(stage.client
+                            .writeNow(new Edit(bike(i), null, 0, Condition.NONE))
+                            .error())
+                    .isNull();
+        }
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(cratesOn(full)).isZero();
+        full.drive.freeBytes += 100 * CRATE_BYTES;
+        full.drive.belowHalfTheReserve = false;
+        stage.world.runFor(10 * SECONDS);
+        assertThat(full.host().hasCaughtUp()).isTrue();
+    }
+
+    private static long cratesOn(Machine machine) {
+        return machine.drive.image.rows(Span.GROUND).values().stream()
+                .filter(row -> row.length >= CRATE_BYTES)
+                .count();
+    }
+
     /** A fourth server could take its place. */
     @Test
     void belowHalfOfItsReserveItCatchesUpOrIsReplaced() {

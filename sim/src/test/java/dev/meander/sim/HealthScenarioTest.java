@@ -17,14 +17,20 @@ class HealthScenarioTest {
     @Test
     void aServerThatWasPausedStillWaitsForCopies() {
         Stage stage = new Stage(1, 3, Map.of("raft.log-keep-bytes", "0"));
-        Runnable resume = followersOfControl(stage).getFirst().pause();
+        stage.rest();
+        Machine paused = followersOfControl(stage).getFirst();
+        assertThat(paused.host().hasCaughtUp()).isTrue();
+        Runnable resume = paused.pause();
         stage.world.runFor(5 * SECONDS);
         stage.populate(300);
         stage.cluster.network.resetLinks(1);
         stage.world.runFor(5 * SECONDS);
         stage.cluster.network.setCensor(message -> message.hasSnapshot() ? Message.getDefaultInstance() : message);
         resume.run();
+        stage.world.runFor(2 * SECONDS);
+        assertThat(paused.host().hasCaughtUp()).as("ready").isFalse();
         assertLagsUntil(stage, () -> stage.cluster.network.setCensor(message -> message));
+        assertThat(paused.host().hasCaughtUp()).isTrue();
     }
 
     @Test

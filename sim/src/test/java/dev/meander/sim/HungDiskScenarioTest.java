@@ -114,6 +114,31 @@ class HungDiskScenarioTest {
         }
     }
 
+    /** Its log works, so it makes a majority until it is too far behind in applying. */
+    @Test
+    void soTheyAreIfOnlyItsReadsHang() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PLACE);
+        stage.rest();
+        Machine hung = stage.cluster.machines.getLast();
+        hung.stop(false);
+        hung.drive.readNanos = 1000 * SECONDS;
+        hung.start();
+        stage.world.runFor(20 * SECONDS);
+        stage.cluster.machines.get(1).stop(false);
+        stage.world.runFor(10 * SECONDS);
+        Edit crate = new Edit(bike(0), PLACE, 500_000, Change.Condition.NONE);
+        assertThat(IntStream.range(0, 40)
+                        .anyMatch(_ -> stage.client.writeNow(crate).error() != null))
+                .isTrue();
+        stage.world.runFor(5 * SECONDS);
+
+        for (int i = 1; i <= 10; i++) {
+            assertThat(stage.client.writeNow(Edit.put(bike(i), PLACE)).error().code())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
     private static Edit large(Stage stage, int number) {
         return new Edit(bike(number), stage.town.place(), 10_000, Change.Condition.NONE);
     }

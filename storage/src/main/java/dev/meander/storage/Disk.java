@@ -17,6 +17,9 @@ public interface Disk extends BlockGuide {
     /** So many reads of whole ranges run side by side. */
     int MOST_READS = 8;
 
+    /** What is logged, and then saved as a record, takes its room in the log and in both copies of the manifest. */
+    int WRITES_PER_ENTRY = 3;
+
     /**
      * The checkpoint's records by id, and the batches after it, oldest first. All empty on a new disk.
      *
@@ -135,8 +138,14 @@ public interface Disk extends BlockGuide {
     /** False while free space is below the reserve, or work is waiting for space. */
     boolean hasRoom();
 
-    /** Whether it may be given more replicas. This turns false early enough for the copies under way to fit. */
+    /** Whether it may be given more replicas. */
     boolean hasRoomToSpare();
+
+    /** The free space, as of a moment ago, and at least of the last checkpoint or step of a stage that has been reported. */
+    long freeBytes();
+
+    /** How much of that the copies of further replicas may take. It may be negative. */
+    long bytesForNewReplicas();
 
     /** As {@link #hasRoom}, for a replica that is here already and has fallen behind. It may use half of the reserve. */
     boolean hasRoomToCatchUp();

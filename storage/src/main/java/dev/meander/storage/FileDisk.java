@@ -195,6 +195,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position, this::whileLogIsBusy));
             history.write(changes.historyEdits());
             store.write(changes, checkpoint);
+            space.measure();
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));
             store.startMerges();
@@ -289,6 +290,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public long freeBytes() {
+        return space.freeBytes();
+    }
+
+    @Override
+    public long bytesForNewReplicas() {
+        return space.bytesForNewReplicas();
+    }
+
+    @Override
     public boolean hasRoomToCatchUp() {
         return space.hasHalfTheReserve() && !awaitsRoom();
     }
@@ -339,7 +350,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         space.check(store.storedBytes());
         store.startMerges();
         store.scrub();
-        if (++upkeeps % UPKEEPS_PER_SPARE == 0) {
+        if (!space.hasRoomToSpare()) {
+            segments.dropSpares(log.end());
+        } else if (++upkeeps % UPKEEPS_PER_SPARE == 0) {
             segments.dropSpare(log.end());
         }
         space.unlessFull(() -> segments.prepare(log.end()));

@@ -1,6 +1,7 @@
 package dev.meander.storage;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Maps;
@@ -9,6 +10,7 @@ import dev.meander.files.OwnerOnly;
 import dev.meander.storage.ManifestFile.Frame;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -95,12 +97,40 @@ final class Manifest {
             fileBytes = before + frame.bytes();
         } else {
             Frame frame = new Frame(commit, Maps.transformValues(records, Optional::of));
-            for (String copy : COPIES) {
-                Durable.replace(dir.resolve(copy), frame);
-            }
+            replaceCopies(frame);
             fileBytes = frame.bytes();
         }
         latest = commit;
+    }
+
+    /** If there is no room for a third file, each copy in turn gives up its own, while the other stands for both. */
+    private void replaceCopies(Frame frame) throws IOException {
+        try {
+            for (String copy : COPIES) {
+                Durable.replace(dir.resolve(copy), frame);
+            }
+        } catch (IOException e) {
+            List<Path> copies = COPIES.stream().map(dir::resolve).toList();
+            if (!Space.meansFull(e.getMessage()) || !copies.stream().allMatch(Files::exists)) {
+                throw e;
+            }
+            // Of two that read the same, only the first is sure to have been synced.
+            for (Path copy : sequence(copies.getFirst()) < sequence(copies.getLast()) ? copies : copies.reversed()) {
+                if (Files.size(copy) + Files.getFileStore(copy).getUsableSpace() < frame.bytes()) {
+                    throw e;
+                }
+                Durable.directory(dir);
+                Durable.write(copy, new byte[0], WRITE, TRUNCATE_EXISTING);
+                Durable.replace(copy, frame);
+            }
+        }
+    }
+
+    private static long sequence(Path copy) throws IOException {
+        try (ManifestFile file = new ManifestFile(copy)) {
+            Commit last = file.scan();
+            return last == null ? -1 : last.sequence();
+        }
     }
 
     /** Part of a frame would keep the last of a full disk's space, which is needed to make more. */

@@ -181,6 +181,12 @@ final class Segments implements AutoCloseable {
         addBlanksTo(end + sectors / 2);
     }
 
+    synchronized void dropSpares(long end) throws IOException {
+        for (long spares = last - end / sectors; spares > 0; spares--) {
+            dropSpare(end);
+        }
+    }
+
     /** Deletes the last segment, if {@link #prepare} would not make it again. */
     synchronized void dropSpare(long end) throws IOException {
         long spare = last;

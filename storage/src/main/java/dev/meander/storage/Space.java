@@ -58,12 +58,30 @@ final class Space {
     private volatile boolean toSpare = true;
     private volatile boolean aboveHalf = true;
     private volatile boolean beingMade;
+    private volatile long freeBytes;
 
     Space(Path ballast, Reporter reporter) throws IOException {
         this.ballast = ballast;
         this.reporter = reporter;
         this.volume = Files.getFileStore(ballast.getParent());
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, volume.getTotalSpace() / 8);
+        this.freeBytes = volume.getUsableSpace();
+    }
+
+    /** As last {@linkplain #measure measured}. */
+    long freeBytes() {
+        return freeBytes;
+    }
+
+    /** A quarter of the reserve again is left for the log and the checkpoints that go on meanwhile. */
+    long bytesForNewReplicas() {
+        return freeBytes - reserveBytes - reserveBytes / 4;
+    }
+
+    /** On any thread but the loop's. */
+    synchronized long measure() throws IOException {
+        freeBytes = volume.getUsableSpace();
+        return freeBytes;
     }
 
     boolean hasRoom() {
@@ -99,7 +117,7 @@ final class Space {
 
     /** Looks at the free space, and moves the ballast by a step towards a share of the data. */
     void check(long storedBytes) throws IOException {
-        long free = volume.getUsableSpace();
+        long free = measure();
         toSpare = free >= 2 * reserveBytes + storedBytes / STORED_PER_HEADROOM;
         aboveHalf = free >= reserveBytes / 2;
         boolean above = free >= reserveBytes;

@@ -87,6 +87,7 @@ final class StagedRun implements Disk.Stage {
             id = id == 0 ? files.newId() : id;
             busy = true;
             workers.inBackground(() -> space.unlessFull(attempt), hadRoom -> {
+                space.measure();
                 busy = false;
                 if (run != null) {
                     files.hold(files.add(run));

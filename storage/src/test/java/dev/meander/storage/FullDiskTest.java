@@ -256,19 +256,33 @@ class FullDiskTest {
             driver.disk.giveUp((_, _) -> true, 0);
             await(driver, () -> volume.toFile().getUsableSpace() > 20 << 20);
             Changes unapplied = new Changes();
-            for (int entry = 1; entry <= 14; entry++) {
+            await(driver, () -> driver.disk.freeBytes() > 20 << 20);
+            long fitting = driver.disk.freeBytes() / Disk.WRITES_PER_ENTRY >> 20;
+            for (int entry = 1; entry <= fitting; entry++) {
                 driver.append(new byte[1 << 20]);
                 unapplied.putRecord(entry, new byte[1 << 20]);
             }
             driver.disk.checkpoint(unapplied, done::incrementAndGet);
 
-            boolean room = driver.runUntil(() -> done.get() == 1, Duration.ofSeconds(3));
-            KnownIssue.shows("room", () -> assertThat(room).as("room").isTrue());
+            await(driver, () -> done.get() == 1);
         }
     }
 
     @Test
-    void rowsThatAreGivenUpMakeRoomForAStart() throws IOException {
+    void aRetiredLogGivesItsRoomBackAtOnce() throws IOException {
+        try (Driver driver = new Driver(volume.resolve("node"), Segments.Medium.STANDARD)) {
+            driver.append(new byte[40 << 20]);
+            leaveFree(3 << 20);
+            driver.checkpoint(new Changes());
+
+            await(driver, () -> driver.disk.freeBytes() > 30 << 20);
+        }
+    }
+
+    /** There is no room for a third copy of the manifest, and either of the two may have a bad last commit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a", "b"})
+    void aStartFitsInTheRoomThatItsManifestHas(String bad) throws IOException {
         Changes rows = new Changes();
         for (int row = 0; row < 2000; row++) {
             rows.putRow(new Key(row, 0), new byte[1], new byte[10_000]);
@@ -279,13 +293,21 @@ class FullDiskTest {
         try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
             driver.checkpoint(rows);
         }
+        if (!bad.isEmpty()) {
+            Path copy = node.resolve("data/manifest").resolve(bad);
+            byte[] bytes = Files.readAllBytes(copy);
+            bytes[bytes.length / 2]++;
+            Files.write(copy, bytes);
+        }
         Files.deleteIfExists(node.resolve("ballast"));
         leaveFree(2 << 20);
         try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            assertThat(driver.disk.awaitsRoom()).isFalse();
             driver.disk.giveUp((_, _) -> true, 0);
-
-            boolean started = driver.runUntil(() -> !driver.disk.awaitsRoom(), Duration.ofSeconds(3));
-            KnownIssue.shows("room", () -> assertThat(started).as("room").isTrue());
+            await(driver, driver.disk::hasRoom);
+        }
+        try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
+            assertThat(driver.recovered.records().get(1L)).hasSize(4 << 20);
         }
     }
 

@@ -139,7 +139,7 @@ public final class Replicas {
         this.disk = disk;
         this.history = history;
         this.ceilings = new ClockCeilings(services, saved.feedHistory());
-        this.logBudget = new LogBudget(services.settings(), persistence::isLogBehind);
+        this.logBudget = new LogBudget(services.settings(), persistence::isLogBehind, persistence::hasRoomToLog);
         this.peers = new Peers(services, intervals, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
         this.loadEstimator = new LoadEstimator(services, table, peers, residency);
@@ -172,7 +172,7 @@ public final class Replicas {
                 this::redeliver);
         this.splitMergeApplier = new SplitMergeApplier(services, table, lifecycle, persistence, states);
         this.snapshotReceiver =
-                new SnapshotReceiver(services, table, lifecycle, persistence, residency, states, this::confirmed);
+                new SnapshotReceiver(services, table, lifecycle, persistence, disk, residency, states, this::confirmed);
         this.membership = new MembershipLease(
                 services.node(), services.map(), TickIntervals.patienceMs(services.settings()) * 1_000_000);
         this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership);
@@ -209,6 +209,11 @@ public final class Replicas {
     /** Whether the disk has long stopped working, and not for lack of space. */
     public boolean diskHangs() {
         return syncMonitor.hangs() && persistence.hasRoom();
+    }
+
+    /** Whether this server may be given more replicas. */
+    public boolean hasRoomToSpare() {
+        return snapshotReceiver.hasRoomToSpare();
     }
 
     public boolean confirmed() {
@@ -419,6 +424,9 @@ public final class Replicas {
             for (Replica replica : List.copyOf(all())) {
                 tick(replica, now, all);
                 if (turn) {
+                    if (snapshotReceiver.isStranded(replica) && replica.raft().leader() != 0) {
+                        askForCopy(replica, replica.raft().leader());
+                    }
                     lifecycle.removeIfGarbage(replica);
                 }
             }
@@ -462,12 +470,7 @@ public final class Replicas {
     private void mend(Replica replica) {
         if (replica.isQuarantined()) {
             Quarantine.seekRepair(
-                    replica.raft(),
-                    replica.self(),
-                    services.loop().random(),
-                    voter -> peers.to(Ids.nodeOf(voter))
-                            .addAbsent(
-                                    Absent.newBuilder().setRange(replica.id()).setReplica(replica.self())));
+                    replica.raft(), replica.self(), services.loop().random(), voter -> askForCopy(replica, voter));
             replica.wake();
         }
         if (replica.raft().isDoubtful()) {
@@ -477,6 +480,11 @@ public final class Replicas {
                 replica.raft().endDoubt();
             }
         }
+    }
+
+    private void askForCopy(Replica replica, long voter) {
+        peers.to(Ids.nodeOf(voter))
+                .addAbsent(Absent.newBuilder().setRange(replica.id()).setReplica(replica.self()));
     }
 
     private void damaged(Span keys) {
@@ -621,7 +629,8 @@ public final class Replicas {
 
         @Override
         public boolean logHangs() {
-            return syncMonitor.logHangs();
+            return syncMonitor.logHangs()
+                    || (syncMonitor.otherWorkHangs() && all().stream().anyMatch(Replica::holdsBackEntries));
         }
 
         @Override

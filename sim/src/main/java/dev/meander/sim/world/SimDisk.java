@@ -43,6 +43,10 @@ public final class SimDisk implements Disk {
 
         /** It has room for its writes, but for no more replicas. */
         public boolean tight;
+        /** What it reports, and no write uses up. */
+        public long freeBytes = 1L << 40;
+        /** Likewise, but for the {@link #stagedBytes}. */
+        public long bytesForNewReplicas = 1L << 40;
         /** Free space is below the reserve while this is positive, but writes still succeed. */
         public int nearlyFull;
         /** Beside {@link #nearlyFull}. */
@@ -345,6 +349,16 @@ public final class SimDisk implements Disk {
     @Override
     public boolean hasRoomToSpare() {
         return hasRoom() && !drive.tight;
+    }
+
+    @Override
+    public long freeBytes() {
+        return drive.full > 0 ? 0 : drive.freeBytes;
+    }
+
+    @Override
+    public long bytesForNewReplicas() {
+        return drive.bytesForNewReplicas - drive.stagedBytes;
     }
 
     @Override

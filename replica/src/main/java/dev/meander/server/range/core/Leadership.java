@@ -177,6 +177,12 @@ public final class Leadership {
         return Wire.failure(code, cause, "range " + replica.id() + " " + reason);
     }
 
+    /** The member's disk has refused a copy of the range. If that is a move's learner, the move is given up. */
+    public void copyDoesNotFit(long member) {
+        reconfigurer.copyDoesNotFit(member);
+        replica.wake();
+    }
+
     /** If a merge is about to end, keeps the task until then and returns true. */
     public boolean holdWhileFrozen(Runnable retry) {
         return freeze.hold(retry);

@@ -5,6 +5,7 @@ import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.RaftMessage;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Bounds the memory that the logs of all ranges on one server take together. Each replica has an {@link Account}.
@@ -22,6 +23,7 @@ public final class LogBudget {
     private final Heap heap;
     private final long maxKept;
     private final BooleanSupplier isDiskBehind;
+    private final LongPredicate fitsOnDisk;
 
     private int accounts;
     private long proposed;
@@ -32,11 +34,12 @@ public final class LogBudget {
     /** What followers have asked for again in this tick. All at once would get far more than they can take. */
     private long expected;
 
-    /** While {@code isDiskBehind}, nothing more is to be logged. */
-    public LogBudget(Settings settings, BooleanSupplier isDiskBehind) {
+    /** While {@code isDiskBehind}, nothing more is to be logged. A follower takes only as many bytes as {@code fitsOnDisk}. */
+    public LogBudget(Settings settings, BooleanSupplier isDiskBehind, LongPredicate fitsOnDisk) {
         this.heap = settings.heap();
         this.maxKept = settings.keptLogBytes();
         this.isDiskBehind = isDiskBehind;
+        this.fitsOnDisk = fitsOnDisk;
     }
 
     public void tick() {
@@ -63,6 +66,11 @@ public final class LogBudget {
         private long ownWaiting;
         private long ownStranded;
         private long ownKept;
+
+        /** The size of the last entries that it was sent, and the end of its log then. Asking again brings no less. */
+        private long offeredBytes;
+
+        private long offeredAfter;
 
         private Account(Raft raft, boolean essential) {
             this.raft = raft;
@@ -102,7 +110,12 @@ public final class LogBudget {
             }
             boolean again = raft.hasDroppedEntries();
             long coming = again ? expected : 0;
+            if (message.getEntriesCount() > 0) {
+                offeredBytes = message.getSerializedSize();
+                offeredAfter = raft.lastIndex();
+            }
             boolean room = !isDiskBehind.getAsBoolean()
+                    && fitsOnDisk.test(waiting + (offeredAfter == raft.lastIndex() ? offeredBytes : 0))
                     && (stopped
                             // Such a leader has no snapshot that is new enough, and may need this replica to commit.
                             ? stranded + coming < heap.strandedEntries() || message.getCommit() < applied

@@ -151,6 +151,10 @@ final class RaftOutput implements Output {
         }));
     }
 
+    boolean isWithholding() {
+        return withheldToken != 0;
+    }
+
     void releaseIfCaughtUp() {
         if (withheldToken != 0 && !isBehind()) {
             raft.persisted(withheldToken);

@@ -47,6 +47,9 @@ final class Reconfigurer {
 
     private long learnerHeardNanos;
 
+    /** The learner of this move, once its disk has refused the copy. */
+    private long learnerWithoutRoom;
+
     /** The learner has caught up once it has what was committed a step ago. */
     private long learnerGoal = Long.MAX_VALUE;
 
@@ -70,7 +73,14 @@ final class Reconfigurer {
         this.learnerHeardNanos = services.loop().nanos();
     }
 
+    void copyDoesNotFit(long member) {
+        if (member == leader.descriptor().getJoining()) {
+            learnerWithoutRoom = member;
+        }
+    }
+
     Step beginMove(Order.Move move) {
+        learnerWithoutRoom = 0;
         learnerHeardNanos = services.loop().nanos();
         learnerGoal = Long.MAX_VALUE;
         return ReplicaMove.begin(leader.descriptor(), move, services.settings().get(Setting.REPLICAS_MIN));
@@ -100,7 +110,9 @@ final class Reconfigurer {
         }
         return caughtUp
                 ? Learner.CAUGHT_UP
-                : nowNanos - learnerHeardNanos > SILENT_LEARNER_NANOS ? Learner.LOST : Learner.BEHIND;
+                : learner == learnerWithoutRoom || nowNanos - learnerHeardNanos > SILENT_LEARNER_NANOS
+                        ? Learner.LOST
+                        : Learner.BEHIND;
     }
 
     Step beginMerge(long rightId) {

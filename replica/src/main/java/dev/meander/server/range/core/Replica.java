@@ -379,6 +379,16 @@ public final class Replica implements Member {
                 .addDeclined(Declined.newBuilder().setRange(id()).setReplica(self));
     }
 
+    /** Whether it has stopped taking or acknowledging its leader's entries. */
+    public boolean holdsBackEntries() {
+        return raftOutput.isWithholding() || raft.hasDroppedEntries();
+    }
+
+    /** Whether its leader's log no longer reaches back to its own. */
+    public boolean needsCopy() {
+        return raft.lastIndex() < leaderLogBase;
+    }
+
     public void receive(RaftMessage message) {
         if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined())) {
             // It could serve nothing until its rows are in.

@@ -76,6 +76,11 @@ public final class SyncMonitor {
         return waitedTicks >= 2 * stuckTicks;
     }
 
+    /** Likewise for the reads and checkpoints that applying waits for. */
+    public boolean otherWorkHangs() {
+        return longestWaitTicks() >= 2L * stuckTicks || hangs();
+    }
+
     public boolean hangs() {
         return Math.max(shortWorkTicks(), longWorkTicks()) >= (long) HANG_IN_STUCK * stuckTicks;
     }

@@ -38,12 +38,16 @@ import org.jspecify.annotations.Nullable;
  * replica with less than it had acknowledged.
  */
 public final class SnapshotReceiver {
+    /** The refusal on which a move is given up. */
+    static final String NO_ROOM = "this disk is full";
+
     private static final int MAX_TRANSFERS = 3;
     private static final long IDLE_NANOS = 6_000_000_000L;
 
     private static final class Transfer {
         final long range;
         final Span span;
+        final ReplicaRecord offer;
         final Disk.Stage rows;
         final List<Change> pending = new ArrayList<>();
 
@@ -51,12 +55,18 @@ public final class SnapshotReceiver {
         int next = 1;
 
         long heardNanos;
+        long writtenBytes;
 
-        Transfer(long range, Span span, Disk.Stage rows, long nowNanos) {
-            this.range = range;
-            this.span = span;
+        Transfer(ReplicaRecord offer, Disk.Stage rows, long nowNanos) {
+            this.range = offer.getRange().getId();
+            this.span = Wire.span(offer.getRange());
+            this.offer = offer;
             this.rows = rows;
             this.heardNanos = nowNanos;
+        }
+
+        long comingBytes() {
+            return Math.max(0, RoomForCopies.bytesOf(offer.getMeta()) - writtenBytes);
         }
     }
 
@@ -67,6 +77,8 @@ public final class SnapshotReceiver {
     private final Residency residency;
     private final RangeState.Factory states;
     private final BooleanSupplier confirmed;
+    private final RoomForCopies room;
+    private final Disk disk;
 
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
@@ -75,6 +87,7 @@ public final class SnapshotReceiver {
             ReplicaTable table,
             Lifecycle lifecycle,
             Persistence persistence,
+            Disk disk,
             Residency residency,
             RangeState.Factory states,
             BooleanSupplier confirmed) {
@@ -85,6 +98,18 @@ public final class SnapshotReceiver {
         this.residency = residency;
         this.states = states;
         this.confirmed = confirmed;
+        this.disk = disk;
+        this.room = new RoomForCopies(disk, services.loop());
+    }
+
+    /** Whether this server may be given more replicas. */
+    public boolean hasRoomToSpare() {
+        return room.isSpare();
+    }
+
+    /** Whether the disk is too full for the replica to follow its leader's log, so that only a copy can help it. */
+    public boolean isStranded(Replica replica) {
+        return replica.status == Status.ACTIVE && replica.raft().hasDroppedEntries() && !disk.hasRoomToCatchUp();
     }
 
     public void tick(long nowNanos) {
@@ -99,6 +124,9 @@ public final class SnapshotReceiver {
     public void receive(SnapshotChunk chunk, Consumer<Message.Builder> reply) {
         Transfer transfer = transfers.get(chunk.getTransfer());
         String refusal = chunk.hasRecord() ? refusal(chunk.getRecord(), chunk.getIfAbsent()) : null;
+        if (refusal == null && !fits(chunk, transfer)) {
+            refusal = NO_ROOM;
+        }
         if (refusal == null && transfer == null && chunk.getNumber() == 0 && begin(chunk)) {
             reply.accept(accepted());
         } else if (refusal != null || transfer == null || transfer.next == 0 || transfer.next != chunk.getNumber()) {
@@ -106,6 +134,27 @@ public final class SnapshotReceiver {
         } else {
             store(chunk, transfer, reply);
         }
+    }
+
+    /** Asked again with each piece, since the offer gives only an estimate, and others write to the disk too. */
+    private boolean fits(SnapshotChunk chunk, @Nullable Transfer transfer) {
+        if (transfer == null && chunk.getNumber() != 0) {
+            return true;
+        }
+        ReplicaRecord offer = transfer == null ? chunk.getRecord() : transfer.offer;
+        long offered = RoomForCopies.bytesOf(offer.getMeta());
+        long written = transfer == null ? 0 : transfer.writtenBytes;
+        long bytes = Math.max(offered, written + chunk.getRows().size());
+        long coming = bytes
+                - written
+                + transfers.values().stream()
+                        .filter(other -> other.range != offer.getRange().getId())
+                        .mapToLong(Transfer::comingBytes)
+                        .sum();
+        RangeDescriptor range = offer.getRange();
+        boolean votes = Wire.isMember(range, offer.getReplica())
+                && !range.getMembers().getLearnersList().contains(offer.getReplica());
+        return votes ? room.takesForVoter(Wire.span(range), bytes, coming) : room.takesNewReplica(bytes, coming);
     }
 
     private boolean begin(SnapshotChunk offer) {
@@ -117,7 +166,7 @@ public final class SnapshotReceiver {
                 && transfers.values().stream().noneMatch(other -> other.range == range);
         if (hasRoom) {
             Span span = Wire.span(offer.getRecord().getRange());
-            transfers.put(offer.getTransfer(), new Transfer(range, span, persistence.stage(span), now));
+            transfers.put(offer.getTransfer(), new Transfer(offer.getRecord(), persistence.stage(span), now));
         }
         return hasRoom;
     }
@@ -127,12 +176,13 @@ public final class SnapshotReceiver {
         transfer.next = 0;
         transfer.heardNanos = services.loop().nanos();
         transfer.pending.addAll(chunk.getPendingList());
-        Runnable full = () -> refuse(chunk, "this disk is full", reply);
+        Runnable full = () -> refuse(chunk, NO_ROOM, reply);
         if (chunk.hasRecord()) {
             transfer.rows.finish(() -> finish(chunk, transfer, reply), full);
         } else {
             Runnable written = () -> {
                 transfer.next = chunk.getNumber() + 1;
+                transfer.writtenBytes += chunk.getRows().size();
                 reply.accept(accepted());
             };
             transfer.rows.add(SnapshotRows.unpack(chunk.getRows()), written, full);
@@ -173,9 +223,7 @@ public final class SnapshotReceiver {
                 || table.isSuperseded(range, record.getReplica())) {
             return "that replica is no more";
         }
-        boolean votes = Wire.isMember(range, record.getReplica())
-                && !range.getMembers().getLearnersList().contains(record.getReplica());
-        if (!confirmed.getAsBoolean() || !(votes ? persistence.hasRoomToCatchUp() : persistence.hasRoom())) {
+        if (!confirmed.getAsBoolean()) {
             return "this disk is not ready";
         }
         if (existing != null
@@ -208,12 +256,15 @@ public final class SnapshotReceiver {
                 .toList();
     }
 
-    private static boolean needs(Replica replica, long index, boolean ifAbsent) {
+    private boolean needs(Replica replica, long index, boolean ifAbsent) {
         replica.finishApplying();
         // A leader hands over first, since it must not lose track of the leases that it has granted in its term.
         return replica.isQuarantined()
                 ? index >= replica.applied() && !replica.raft().isLeader()
-                : index > replica.raft().commit() && !ifAbsent;
+                : index > replica.raft().commit()
+                        && (!ifAbsent
+                                || (isStranded(replica)
+                                        && index > replica.raft().lastIndex()));
     }
 
     private void install(ReplicaRecord record, Disk.Stage rows, Runnable saved) {

@@ -123,7 +123,9 @@ public final class SnapshotSender {
         void offer() {
             call(
                     SnapshotChunk.newBuilder()
-                            .setRecord(header())
+                            .setRecord(header().setMeta(RangeMeta.newBuilder()
+                                    .setItems(replica.state().items())
+                                    .setBytes(bytes)))
                             .setIfAbsent(!replica.raft().needsSnapshot(target.member)),
                     CHUNK_TIMEOUT_NANOS,
                     this::read);
@@ -238,6 +240,9 @@ public final class SnapshotSender {
             services.calls().call(address, request, timeoutNanos, reply -> {
                 if (reply.hasFailure()) {
                     reply.getFailure().getHintsList().forEach(services.map()::learn);
+                    if (reply.getFailure().getMessage().equals(SnapshotReceiver.NO_ROOM)) {
+                        replica.leadership().ifPresent(leader -> leader.copyDoesNotFit(target.member));
+                    }
                     end();
                 } else {
                     accepted.run();

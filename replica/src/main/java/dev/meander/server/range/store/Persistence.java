@@ -44,6 +44,9 @@ public final class Persistence implements ReplicaHost.Store {
     private static final Logger LOG = LoggerFactory.getLogger(Persistence.class);
     private static final int MAX_LOG_BATCH_BYTES = 4 << 20;
 
+    /** A disk with no space may still have this much left in its log's files, which is enough for elections. */
+    private static final long LOG_OF_FULL_DISK_BYTES = 1 << 20;
+
     /** An idle server saves its clock this often. */
     private static final long CLOCK_STEP_MICROS = 1_000_000;
 
@@ -151,14 +154,6 @@ public final class Persistence implements ReplicaHost.Store {
         return disk.hasRoom();
     }
 
-    public boolean hasRoomToSpare() {
-        return disk.hasRoomToSpare();
-    }
-
-    public boolean hasRoomToCatchUp() {
-        return disk.hasRoomToCatchUp();
-    }
-
     @Override
     public void checkpointSoon(Runnable durable) {
         if (onDurable.isEmpty()) {
@@ -219,6 +214,14 @@ public final class Persistence implements ReplicaHost.Store {
     /** While true, no entries are to be logged: more would not fit in memory, now or at the next start. */
     public boolean isLogBehind() {
         return loggedBytes - syncedBytes > heap.unsyncedLog() || loggedBytes - retiredBytes > heap.unretiredLog();
+    }
+
+    /** Whether so many more bytes of entries would leave room for the checkpoint that retires them. */
+    public boolean hasRoomToLog(long bytes) {
+        long unretired = loggedBytes - retiredBytes + bytes;
+        return disk.waitsForRoom()
+                ? unretired <= LOG_OF_FULL_DISK_BYTES
+                : Disk.WRITES_PER_ENTRY * unretired + changes.bytes() + bytesInFlight <= disk.freeBytes();
     }
 
     @Override
@@ -357,7 +360,8 @@ public final class Persistence implements ReplicaHost.Store {
         boolean due = nowNanos - checkpointNanos >= services.settings().nanos(Setting.CHECKPOINT_MS);
         boolean large =
                 changes.bytes() > heap.earlyCheckpoint() || loggedBytes - retiredBytes > heap.unretiredLog() / 4;
-        if (checkpointsInFlight == 0 && (due || large)) {
+        boolean cramped = loggedBytes > retiredBytes && !hasRoomToLog(loggedBytes - retiredBytes);
+        if (checkpointsInFlight == 0 && (due || large || cramped)) {
             checkpoint();
         }
     }

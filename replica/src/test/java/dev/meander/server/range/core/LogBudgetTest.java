@@ -23,7 +23,7 @@ class LogBudgetTest {
             .build();
 
     private boolean diskBehind;
-    private final LogBudget room = new LogBudget(new Settings(Map.of(), HEAP), () -> diskBehind);
+    private final LogBudget room = new LogBudget(new Settings(Map.of(), HEAP), () -> diskBehind, _ -> true);
 
     @Test
     void aRangeThatCannotApplyLeavesHalfOfTheRoomForOthers() {
