@@ -22,8 +22,7 @@ That is not enough for such a server. In five runs on real servers, on a busy ma
 not healthy 40 s later. In the four whose runs were watched, they shrank from over 70 MiB to under 25 once the retention had passed. But in
 three of those the server's other files then took most of that room, and a checkpoint waited for space for good.
 
-**That part is open.** The cause is from reading the code: a server that catches up logs entries up to an eighth of its heap, whatever is
-free, and the checkpoint that would retire them writes the unapplied ones a second time. No fix was tried.
+That had [causes of its own](a-full-servers-log-takes-its-room.md).
 
 ## Cost
 
@@ -31,5 +30,4 @@ None.
 
 ## Test
 
-`FullDiskTest.rowsThatAreGivenUpAfterARestartMakeRoom`, which restarts in a new JVM. `theLogLeavesRoomForTheCheckpointThatRetiresIt`
-shows the open part on a disk alone, and is expected to fail.
+`FullDiskTest.rowsThatAreGivenUpAfterARestartMakeRoom`, which restarts in a new JVM.

@@ -27,7 +27,7 @@ The first version still left real servers full. The scrub, which remembers its p
 
 Rejected: a floor of space that checkpoints may not use. It would stop elections on a disk that something else has nearly filled.
 
-Still open: a disk with no space in which no run can be thinned. Live items may have filled it, whose deletes it then cannot save. Or not even the smallest result fits, or the server is restarted and its start does not fit. Not tried: thinning before the start is settled, when the commit that it would rely on is not known to be durable.
+Left open then, and [mostly mended since](a-full-servers-log-takes-its-room.md): a disk with no space in which no run can be thinned. Live items may have filled it, whose deletes it then cannot save. Or not even the smallest result fits, or the server is restarted and its start does not fit. Not tried: thinning before the start is settled, when the commit that it would rely on is not known to be durable.
 
 ## Cost
 
@@ -38,7 +38,7 @@ The old file of a thinned run is freed at once, not in pieces. And if both copie
 ## Test
 
 In `FullFollowerScenarioTest`, `movesAndDeletesGoOnBesideIt` and `withNoSpaceItsKeptRowsExpireUnlessItIsAlone`; `FullDiskTest.rowsThatAreGivenUpMakeRoomForWorkThatWaits`; `ScrubTest.itGoesOnWhenTheRunThatItIsInHasBeenThinned`.
-In `FullDiskTest`, `aDiskWithNoSpaceAtAllGetsItsRoomBack` and `rowsThatAreGivenUpMakeRoomForAStart` are expected to fail.
+In `FullDiskTest`, `aDiskWithNoSpaceAtAllGetsItsRoomBack` is expected to fail.
 
 Three real servers took moves of 200 KB items, with one volume of 240 MiB beside two of 1,200. Before, 16 writes were refused as `overloaded`, and the small disk stayed at 0.2 MiB free.
 Now none was, in five runs, of which one had items of 8 KB. In four the room came back, once across a restart, and every item was right with another server killed. So it was with three volumes of 240 MiB.

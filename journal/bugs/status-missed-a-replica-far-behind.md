@@ -10,6 +10,7 @@
 
 The first version passed the simulator, and failed on real processes after 22 s of waiting. By reading, a leader that is new, or has just sent a copy, takes its follower to be level until it hears otherwise. So a lag now ends only on the follower's own word.
 
-**Left.** `/readyz` of the lagging server still passes, and so does the status while a follower catches up from its leader's log. Leaders of 0.5.0 report nothing.
+**Later.** `/readyz` of the lagging server still passed, and so did the status while a follower caught up from its leader's log. A server now counts as catching up whenever one of its voters needs a copy, or has lacked complete
+entries for 2 s. Both rest on a leader's word, so the last server of a range that has lost its majority stays ready. The cost is that a server which an overload puts 2 s behind is not ready.
 
 **Test.** `HealthScenarioTest.aServerThatWasPausedStillWaitsForCopies`.

@@ -13,6 +13,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.wire.Order;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -386,7 +386,8 @@ class FullDiskTest {
     @Test
     void aFolderOpensOnAFullDiskThatHasTakenItsBallast() throws Exception {
         Path node = volume.resolve("node");
-        byte[] logged = model.batch(100);
+        // A start copies the log's last group, and a small one would fit in what its manifest gives back.
+        byte[] logged = model.batch(1 << 20);
         try (Driver driver = new Driver(node, Segments.Medium.STANDARD)) {
             driver.checkpoint(model.changes(100));
             driver.append(logged);
