@@ -10,6 +10,9 @@
 
 No rule about times can tell the two cases apart. Shares of 0.3.0 record no folder, and still go by their times alone, since every such backup would otherwise be refused.
 
+Refusing them was tried. `ReleasedBackupTest` then failed on a whole backup that 0.3.0 wrote, and no rule can refuse less: the shares of one backup, taken in turn, may have the very same bytes.
+For the same reason such a set holds what a backup promises, which is every item as of some moment since its first share began.
+
 **Cost.** Shares for separate folders need `--name`. Those that 0.4.0 or 0.5.0 wrote without one need `--mixed-shares`.
 
 **Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName`.

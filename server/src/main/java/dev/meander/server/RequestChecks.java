@@ -11,6 +11,7 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Warmth;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,12 @@ final class RequestChecks {
         return refusal == null ? caller : null;
     }
 
+    /** The command decides what a recovery deletes, and that of 0.5.0 trusts what a home never committed. */
+    private int leastVersionFor(RecoveryRequest request) {
+        boolean recovers = request.hasFence() || request.getSurvey().getSpansCount() > 0;
+        return Math.max(services.version().current(), recovers ? Protocol.SINCE_0_6 : 0);
+    }
+
     private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own) {
         Message.Builder denied = Authorization.refusal(principal, request);
         if (denied != null) {
@@ -86,7 +93,7 @@ final class RequestChecks {
         if (PeerAddressCheck.isFromOne(services, link, request)) {
             return Wire.failed(Failure.Code.UNAVAILABLE, "this server knows the sender at another address");
         }
-        if (request.hasRecovery() && link.version() < services.version().current()) {
+        if (request.hasRecovery() && link.version() < leastVersionFor(request.getRecovery())) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
         if (request.getLatestClock() != 0 && services.clock().now() > request.getLatestClock()) {

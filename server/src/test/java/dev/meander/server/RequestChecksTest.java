@@ -14,6 +14,7 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
+import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.RecoveryRequest;
 import java.util.ArrayList;
@@ -42,6 +43,19 @@ class RequestChecksTest implements Loop, Network {
         RecoveryRequest.Builder survey = RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder());
         assertThat(admits(2, survey)).isFalse();
         assertThat(admits(3, survey)).isTrue();
+    }
+
+    @Test
+    void theLastReleaseTakesSnapshotsBeforeTheUpgradeButRecoversNothing() {
+        RecoveryRequest.Builder fence = RecoveryRequest.newBuilder().setFence(RecoveryRequest.Fence.newBuilder());
+        RecoveryRequest.Builder plan = RecoveryRequest.newBuilder();
+        plan.getSurveyBuilder().addSpansBuilder();
+
+        assertThat(admits(3, fence)).isFalse();
+        assertThat(admits(3, plan)).isFalse();
+        assertThat(admits(4, fence)).isTrue();
+        assertThat(admits(3, RecoveryRequest.newBuilder().setBarrier(BarrierRequest.newBuilder())))
+                .isTrue();
     }
 
     private boolean admits(int version, RecoveryRequest.Builder request) {

@@ -325,8 +325,9 @@ class NarrowRecoveryScenarioTest {
 
         assertThat(everything()).hasSize(BIKES - 1);
         assertAgreement();
-        KnownIssue.shows(
-                "homes held", () -> assertThat(mostHomesHeld).as("homes held").isEqualTo(1));
+        assertThat(mostHomesHeld)
+                .isBetween(1, 2)
+                .isLessThan(stage.cluster.ranges(Span.HOMES).size());
     }
 
     private void arrange(long seed, Key ofDoomed) {

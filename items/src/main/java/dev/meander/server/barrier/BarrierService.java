@@ -1,5 +1,7 @@
 package dev.meander.server.barrier;
 
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -18,6 +20,8 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply;
+import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.Server;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -38,6 +42,11 @@ public final class BarrierService {
 
     /** This process may run on a restored disk whose marks a recovery will need. */
     private boolean mayBeRestored = true;
+    /** The first barrier that this process has seen begin. Ids rise with the clock. */
+    private long firstSeen = Long.MAX_VALUE;
+
+    private boolean asking;
+    private int asked;
 
     private long lapsed;
 
@@ -54,7 +63,10 @@ public final class BarrierService {
         } else if (services.version().current() < Protocol.SINCE_0_5) {
             reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "a barrier needs `meander upgrade` first"));
         } else {
-            mayBeRestored &= request.getStep() != Step.PAUSE && request.getStep() != Step.MARK;
+            if (request.getStep() == Step.PAUSE || request.getStep() == Step.MARK) {
+                mayBeRestored = false;
+                firstSeen = Math.min(firstSeen, request.getId());
+            }
             new Round(request, reply).begin();
         }
     }
@@ -72,6 +84,7 @@ public final class BarrierService {
 
     private void lapse(Replica replica, long id) {
         if (mayBeRestored && !replicas.postRestartRetention.hasSeenAllServe()) {
+            askWhoSawBegin(id);
             return;
         }
         if (lapsed != id) {
@@ -79,6 +92,31 @@ public final class BarrierService {
             LOG.warn("snapshot barrier {} has lapsed without `meander snapshot end`, so writes go on", id);
         }
         propose(replica, Barrier.newBuilder().setId(id));
+    }
+
+    /** Asks the servers in turn. A restore stops them all, so one that has run since the barrier began rules it out. */
+    private void askWhoSawBegin(long id) {
+        if (asking) {
+            return;
+        }
+        List<Server> servers = services.map().servers();
+        String address = services.addressOf(
+                servers.get(Math.floorMod(asked++, servers.size())).getId());
+        if (address == null) {
+            return;
+        }
+        BarrierRequest.Builder ofNoRange = BarrierRequest.newBuilder()
+                .setStep(Step.CHECK)
+                .setId(id)
+                .setCluster(replicas.persistence().cluster())
+                .setSpan(Wire.of(new Span(Key.FIRST, Key.FIRST)));
+        Message.Builder request =
+                Message.newBuilder().setRecovery(RecoveryRequest.newBuilder().setBarrier(ofNoRange));
+        asking = true;
+        services.calls().call(address, request, CONFIRM_NANOS, reply -> {
+            asking = false;
+            mayBeRestored &= !reply.getRecoveryReply().getBarrier().getSawBegin();
+        });
     }
 
     /** Does nothing while another change of the descriptor is under way. A merge applies only to the generations that it was agreed for. */
@@ -103,6 +141,7 @@ public final class BarrierService {
         }
 
         void begin() {
+            answer.setSawBegin(firstSeen <= request.getId());
             for (Replica replica : List.copyOf(replicas.overlapping(Wire.span(request.getSpan())))) {
                 replica.leadership().ifPresent(leader -> {
                     awaited++;

@@ -21,6 +21,6 @@
  *
  * <p>After a restore some ranges may serve, while others wait for a recovery. The first must keep their marks for it,
  * however late it comes. A server cannot tell a restore from a restart, so after a start it lets no barrier lapse until
- * it has seen the whole cluster serve, or has been told to begin one.
+ * it has seen the whole cluster serve, has been told to begin one, or has found a server that has run since this one began.
  */
 package dev.meander.server.barrier;

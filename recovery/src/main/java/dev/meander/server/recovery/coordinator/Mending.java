@@ -55,21 +55,21 @@ final class Mending {
 
     /** @param othersAreSound whether nothing suggests that a range which still serves has gone back in time, or disagrees */
     CompletableFuture<Void> run(boolean othersAreSound) {
-        SpanSet revived = session.revived();
-        // A sound home that an interrupted run has left held may be half mended.
+        SpanSet held = session.held();
+        // A narrow run holds sound homes only beside revived ground. Others are left from a comparison of everything.
         boolean narrow = othersAreSound
                 && session.filters
-                && !revived.covers(Span.HOMES)
-                && session.held().spans().equals(revived.spans());
+                && !held.covers(Span.HOMES)
+                && (!ground.isEmpty() || held.spans().equals(session.revived().spans()));
         report.audited(0);
-        return (narrow ? mendWhatWasLost(revived) : completedFuture(false))
+        return (narrow ? mendWhatWasLost(held) : completedFuture(false))
                 .thenCompose(done -> done ? completedFuture(null) : mendEverything());
     }
 
     /** False if it has met a drop that is under way. Only a run that holds every home can finish that, or call it off. */
-    private CompletableFuture<Boolean> mendWhatWasLost(SpanSet revived) {
-        List<Span> homes = within(revived, Span.HOMES);
-        NarrowComparison comparison = new NarrowComparison(session, reconciler, this, revived, report);
+    private CompletableFuture<Boolean> mendWhatWasLost(SpanSet held) {
+        List<Span> homes = within(held, Span.HOMES);
+        NarrowComparison comparison = new NarrowComparison(session, reconciler, this, held, report);
         progress.accept("Holding writes of the items of the lost ranges");
         return hold(homes)
                 .thenCompose(_ -> SnapshotBarrier.releaseAll(session, cluster))

@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * range that is not revived must be <em>sound</em>: it has lost no write.
  *
  * <ul>
- *   <li>A revived home is held, so its items stand still. They are compared with all the ground.
+ *   <li>A revived home is held, so its items stand still. They are compared with all the ground. So are those of a
+ *       sound home that an interrupted run has left held, since they may be half mended.
  *   <li>Revived ground is held too. An item whose sound home agrees with that ground needs nothing: a later write is
  *       pending until the ground is released, as in any outage.
  *   <li>Every other item of that ground is <em>doubtful</em>. Its home is held for a moment, together with a few others,
@@ -49,9 +50,11 @@ final class NarrowComparison {
     private final Session session;
     private final Reconciler reconciler;
     private final Mending mending;
-    private final SpanSet revived;
+    /** From before this comparison until after it. */
+    private final SpanSet held;
+
     private final Report report;
-    private final Scan.Only touchingRevived;
+    private final Scan.Only touchingHeld;
     private final NavigableMap<Key, Long> marks = new TreeMap<>();
 
     /** The home keys of the doubtful items that have a pending change. */
@@ -59,22 +62,22 @@ final class NarrowComparison {
 
     private boolean metDrop;
 
-    NarrowComparison(Session session, Reconciler reconciler, Mending mending, SpanSet revived, Report report) {
+    NarrowComparison(Session session, Reconciler reconciler, Mending mending, SpanSet held, Report report) {
         this.session = session;
         this.reconciler = reconciler;
         this.mending = mending;
-        this.revived = revived;
+        this.held = held;
         this.report = report;
-        this.touchingRevived = Scan.Only.newBuilder()
-                .addAllHomes(Lists.transform(Mending.within(revived, Span.HOMES), Wire::of))
-                .addAllGround(Lists.transform(Mending.within(revived, Span.GROUND), Wire::of))
+        this.touchingHeld = Scan.Only.newBuilder()
+                .addAllHomes(Lists.transform(Mending.within(held, Span.HOMES), Wire::of))
+                .addAllGround(Lists.transform(Mending.within(held, Span.GROUND), Wire::of))
                 .build();
     }
 
     /** The revived ranges must be held. False if it has stopped at a drop that is under way, perhaps with some homes held. */
     CompletableFuture<Boolean> mend() {
         return reconciler
-                .prepare(revived.spans())
+                .prepare(held.spans())
                 .thenCompose(_ -> {
                     metDrop = reconciler.isDropUnderWay();
                     return metDrop ? completedFuture(null) : reconciler.eachPass(shareOfItems(), this::mend);
@@ -110,24 +113,24 @@ final class NarrowComparison {
             return completedFuture(null);
         }
         List<Span> homes =
-                touchingRevived.getGroundCount() > 0 ? List.of(pass.homes()) : Mending.within(revived, pass.homes());
+                touchingHeld.getGroundCount() > 0 ? List.of(pass.homes()) : Mending.within(held, pass.homes());
         return homes.isEmpty()
                 ? completedFuture(null)
                 : reconciler
-                        .scan(homes, touchingRevived, pass, marks)
-                        .thenCompose(_ -> reconciler.scan(List.of(Span.GROUND), touchingRevived, pass, marks))
+                        .scan(homes, touchingHeld, pass, marks)
+                        .thenCompose(_ -> reconciler.scan(List.of(Span.GROUND), touchingHeld, pass, marks))
                         .thenCompose(_ -> mend(pass.take()));
     }
 
     private CompletableFuture<Void> mend(Map<ItemName, List<Evidence>> items) {
         List<ItemName> doubtful = items.keySet().stream()
-                .filter(name -> !revived.contains(name.homeKey()) && isDoubtful(requireNonNull(items.get(name))))
+                .filter(name -> !held.contains(name.homeKey()) && isDoubtful(requireNonNull(items.get(name))))
                 .sorted(Comparator.comparing(ItemName::homeKey))
                 .toList();
-        Map<ItemName, List<Evidence>> ofRevivedHomes = new LinkedHashMap<>(items);
-        ofRevivedHomes.keySet().removeIf(name -> !revived.contains(name.homeKey()));
+        Map<ItemName, List<Evidence>> ofHeldHomes = new LinkedHashMap<>(items);
+        ofHeldHomes.keySet().removeIf(name -> !held.contains(name.homeKey()));
         return reconciler
-                .mendSome(ofRevivedHomes, marks, report)
+                .mendSome(ofHeldHomes, marks, report)
                 .thenCompose(_ -> session.inTurn(
                         batches(doubtful).iterator(),
                         names -> metDrop ? completedFuture(null) : mendHeld(names, items)));
@@ -171,11 +174,11 @@ final class NarrowComparison {
 
     private CompletableFuture<Void> mendHeld(List<ItemName> names, Map<ItemName, List<Evidence>> firstRead) {
         List<Span> homes = homesOf(Lists.transform(names, ItemName::homeKey));
-        RangeMetas held = new RangeMetas();
+        RangeMetas metas = new RangeMetas();
         return mending.hold(homes)
-                .thenCompose(_ -> session.each(homes, home -> held.ask(session, home)))
+                .thenCompose(_ -> session.each(homes, home -> metas.ask(session, home)))
                 .thenCompose(_ -> {
-                    metDrop = held.isDropUnderWay();
+                    metDrop = metas.isDropUnderWay();
                     return metDrop
                             ? completedFuture(null)
                             : readAgain(names, homes, firstRead)
@@ -208,7 +211,7 @@ final class NarrowComparison {
             SpanSet ground = new SpanSet(rows.stream()
                     .filter(row -> row.getKind() == Evidence.Kind.HOME)
                     .flatMap(NarrowComparison::keysOf)
-                    .filter(key -> !revived.contains(key))
+                    .filter(key -> !held.contains(key))
                     .map(this::rangeAt)
                     .toList());
             return reconciler.scan(ground.spans(), only, pass, marks).thenApply(_ -> pass.take());
@@ -225,11 +228,11 @@ final class NarrowComparison {
 
     /** A home may have grown since its keys were looked up. The hold has told of that. */
     private CompletableFuture<Void> release(List<Span> homes) {
-        SpanSet held = new SpanSet(homes.stream()
+        SpanSet grown = new SpanSet(homes.stream()
                 .flatMap(keys -> session.map.routes(keys).stream())
                 .map(route -> route.span())
                 .toList());
-        return mending.release(held.spans());
+        return mending.release(grown.spans());
     }
 
     private List<Span> homesOf(Collection<Key> keys) {
