@@ -22,7 +22,6 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
@@ -273,7 +272,7 @@ class NarrowRecoveryScenarioTest {
         assertThat(everything()).isNotEmpty();
     }
 
-    /** A range remembers the cuts of 64 layers. The copies of this bike's home and ground are from before its drop. */
+    /** A range has the cuts of 64 layers in memory. The copies of this bike's home and ground are from before its drop. */
     @Test
     void aDropHoldsHoweverManyLayersAreDroppedAfterIt() {
         arrange(1, Stage.key(bike(0), PARIS));
@@ -288,9 +287,8 @@ class NarrowRecoveryScenarioTest {
 
         operator.recover();
 
-        Map<String, String> left = everything();
-        KnownIssue.shows(
-                "dropped items", () -> assertThat(left).as("dropped items").isEmpty());
+        assertThat(everything()).isEmpty();
+        assertAgreement();
     }
 
     /** Where some disks are known to have been restored, others may have been too, and serve. */

@@ -3,6 +3,7 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -95,8 +96,11 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             answer.accept(known);
             return;
         }
+        boolean leavesRows = step.getKind() == DropStep.Kind.CLEAR
+                && step.getRun() != 0
+                && services.version().current() >= Protocol.SINCE_0_6;
         Command command = Command.newBuilder()
-                .setDrop(step.toBuilder().setClock(services.clock().now()))
+                .setDrop(step.toBuilder().setClock(services.clock().now()).setLeavesRows(leavesRows))
                 .build();
         leader.addHearsay(request.getDisksList());
         if (!leader.propose(command, result -> answer.accept((DropStepReply) requireNonNull(result)), lost)) {

@@ -17,12 +17,18 @@ final class EvidenceFilter {
     private final SpanSet homes;
     private final SpanSet ground;
     private final Set<ByteString> names;
+    private final long cutsFrom;
 
     EvidenceFilter(Scan scan) {
         Scan.Only only = scan.getOnly();
         homes = new SpanSet(scan.hasOnly() ? Lists.transform(only.getHomesList(), Wire::span) : List.of(Span.HOMES));
         ground = new SpanSet(Lists.transform(only.getGroundList(), Wire::span));
         names = Set.copyOf(only.getNamesList());
+        cutsFrom = only.hasCutsFrom() ? only.getCutsFrom() : Long.MAX_VALUE;
+    }
+
+    boolean wantsCut(long version) {
+        return version >= cutsFrom;
     }
 
     /** Whether all that is said of the item is wanted. */

@@ -11,6 +11,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
+import dev.meander.server.home.state.CutRows;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.storage.Disk;
@@ -73,7 +74,11 @@ final class EvidencePage implements Disk.RowReader {
         }
         if (RangeKind.of(key) == RangeKind.HOME) {
             HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
-            if (isWanted(key, name, row)) {
+            if (CutRows.isCut(name)) {
+                if (filter.wantsCut(row.version())) {
+                    add(evidence(Evidence.Kind.DELETED, ByteString.copyFrom(name), row.version()));
+                }
+            } else if (isWanted(key, name, row)) {
                 addHome(name, row);
             }
         } else if (KeptRows.isKept(name)) {

@@ -51,6 +51,9 @@ final class HomeLoader implements RangeState.Loader {
     }
 
     private void put(Key key, byte[] name, ByteBuffer value) {
+        if (CutRows.isCut(name)) {
+            return;
+        }
         if (!sized) {
             sized = true;
             table.presize(expectedRows);

@@ -384,6 +384,10 @@ public final class HomeState implements RangeState {
         LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
         table().clear(clearing, changes);
         clearing.finish(span);
+        if (step.getLeavesRows()) {
+            String layer = cut.getDrop().getLayer();
+            CutRows.put(layer, cuts.highestKnown(layer), span, changes);
+        }
         items -= clearing.items;
         bytes -= clearing.nameBytes;
         expiring -= clearing.expiring;

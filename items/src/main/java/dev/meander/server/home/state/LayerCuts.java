@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * to hear their counts, and for a recovery.
  */
 public final class LayerCuts {
-    private static final int MAX_EARLIER = 64;
+    public static final int MAX_EARLIER = 64;
 
     private final ListMultimap<String, Cut> byLayer = LinkedListMultimap.create();
 
@@ -101,12 +101,18 @@ public final class LayerCuts {
     }
 
     private @Nullable Cut find(String layer, Predicate<Cut> test) {
+        return known(layer).filter(test).findFirst().orElse(null);
+    }
+
+    /** A late step may bring back a cut that is not the last. */
+    long highestKnown(String layer) {
+        return known(layer).mapToLong(Cut::getVersion).max().orElse(0);
+    }
+
+    private Stream<Cut> known(String layer) {
         return Stream.concat(
-                        byLayer.get(layer).stream(),
-                        earlier.stream().filter(cut -> cut.getDrop().getLayer().equals(layer)))
-                .filter(test)
-                .findFirst()
-                .orElse(null);
+                byLayer.get(layer).stream(),
+                earlier.stream().filter(cut -> cut.getDrop().getLayer().equals(layer)));
     }
 
     /** In place of any of the same drop. */

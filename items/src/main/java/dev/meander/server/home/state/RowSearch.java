@@ -39,7 +39,7 @@ final class RowSearch implements Disk.RowReader {
         }
         lastCell = key.cell();
         HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
-        if (wanted.test(row)) {
+        if (!CutRows.isCut(name) && wanted.test(row)) {
             found.add(new Found(new ItemName(name), row));
         }
     }

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
+import dev.meander.server.home.state.LayerCuts;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.HomeMend;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The cuts that any range knows of. Each holds for all ranges, so those that have missed a drop get it from the others. */
@@ -36,8 +39,34 @@ final class DroppedLayers {
                     }
                     lostCuts = new LostCuts(ranges);
                     underWay = ranges.isDropUnderWay();
-                    return shareRestores(session, ranges);
+                    return readOlderCuts(session, ranges).thenCompose(_ -> shareRestores(session, ranges));
                 });
+    }
+
+    /** Only an item whose home and ground have both gone back can have missed a drop on both. */
+    private CompletableFuture<Void> readOlderCuts(Session session, RangeMetas ranges) {
+        OptionalLong oldestMissed = ranges.in(Span.HOMES).stream()
+                .filter(RangeMetas::isRevived)
+                .map(RecoveryReply::getMeta)
+                // A cut is no lower than the mark that any home had when it closed the layer.
+                .mapToLong(home ->
+                        home.getCutsList().stream().anyMatch(RangeMetas::isUnderWay) ? 0 : home.getMarkWhenLost())
+                .min();
+        if (oldestMissed.isEmpty()
+                || session.version < Protocol.SINCE_0_6
+                || !session.revived().overlaps(Span.GROUND)
+                || ranges.in(Span.HOMES).stream()
+                        .allMatch(home -> home.getMeta().getErasedCount() < LayerCuts.MAX_EARLIER)) {
+            return completedFuture(null);
+        }
+        RecoveryRequest.Scan.Only only = RecoveryRequest.Scan.Only.newBuilder()
+                .setCutsFrom(oldestMissed.getAsLong())
+                .build();
+        return EvidenceScan.run(session, Span.HOMES, () -> Span.HOMES, only, (_, page) -> {
+            for (Evidence cut : page.getEvidenceList()) {
+                cuts.merge(ItemName.layerOf(cut.getName()), cut.getVersion(), Math::max);
+            }
+        });
     }
 
     long highestCut() {

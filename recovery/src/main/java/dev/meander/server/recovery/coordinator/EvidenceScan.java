@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -39,7 +40,7 @@ final class EvidenceScan {
                     .setEnd(Wire.of(rest.end()))
                     .setAfterName(resumeAfter.getOrDefault(rest.start(), ByteString.EMPTY))
                     .setHomes(Wire.of(homes.get()));
-            if (only != null && session.filters) {
+            if (only != null && session.version >= Protocol.SINCE_0_5) {
                 scan.setOnly(only);
             }
             return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))

@@ -53,7 +53,7 @@ final class RangeMetas {
                 .anyMatch(cut -> isUnderWay(cut) && cut.getDrop().getLayer().equals(name.layer()));
     }
 
-    private static boolean isUnderWay(Cut cut) {
+    static boolean isUnderWay(Cut cut) {
         return cut.getCleared() == 0;
     }
 

@@ -134,7 +134,7 @@ public final class Recovery {
 
     private CompletableFuture<State> examine() {
         return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
-            session.filters = surveys.version() >= Protocol.SINCE_0_5;
+            session.version = surveys.version();
             sawOldDisks = state.census.hasOldDisks();
             report.examined(state.census, state.plan, !session.held().isEmpty());
             report.damageLists.inherit(

@@ -62,8 +62,8 @@ final class Session {
     /** The servers, and the ranges that serve or have been revived. */
     final ClusterMap map = new ClusterMap(0);
 
-    /** Whether every server can filter a scan. */
-    boolean filters;
+    /** The cluster version, which says what a request may hold. */
+    int version;
 
     private final Calls calls;
     /** Where each node has answered, which from here may not be the address that it advertises. */
