@@ -110,6 +110,10 @@ public final class Attributes {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
+    public static boolean hasDeadline(ByteString attributes) {
+        return !attributes.isEmpty() && attributes.byteAt(0) == 0;
+    }
+
     /** Whether a field's number is to be shown without a fraction. */
     public static boolean isWhole(double number) {
         return number == Math.rint(number) && Math.abs(number) <= 0x1p53;

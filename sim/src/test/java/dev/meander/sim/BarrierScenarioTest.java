@@ -29,7 +29,6 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
@@ -157,7 +156,7 @@ class BarrierScenarioTest {
         assertThatThrownBy(() -> script.end(id)).hasMessageContaining("has lapsed");
     }
 
-    /** A restarted server may be on a restored disk, so it lets no barrier lapse until it has seen every range serve. */
+    /** A restarted server may be on a restored disk, unless another has run since the barrier began. */
     @Test
     void aBarrierLapsesAfterARestartThoughAnotherRangeIsDown() {
         arrange();
@@ -170,7 +169,7 @@ class BarrierScenarioTest {
         stage.lead(bike(0).stored().homeKey(), late.getFirst());
         stage.world.runFor(60 * SECONDS);
 
-        KnownIssue.shows("writes are paused", () -> stage.put(bike(0), LYON));
+        stage.put(bike(0), LYON);
     }
 
     @Test

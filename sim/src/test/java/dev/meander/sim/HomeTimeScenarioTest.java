@@ -17,7 +17,7 @@ import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -191,7 +191,7 @@ class HomeTimeScenarioTest {
         assertThat(read(stage, all)).isEmpty();
     }
 
-    /** Only the home knew that the deadline on the ground was counted from a time that had stood still. */
+    /** The deadline on the ground was counted from a time that had stood still. */
     @Test
     void aWriteAtAHomeThatHasStoodStillGetsItsWholeTimeIfAllItsDisksAreThenLost() {
         Stage stage = stage(7);
@@ -218,16 +218,53 @@ class HomeTimeScenarioTest {
         sleepers.forEach(machine -> machine.stop(false));
         sleepers.forEach(Machine::wipe);
         sleepers.forEach(Machine::start);
+        others.forEach(machine -> machine.stop(false));
+        others.forEach(Machine::start);
         stage.world.runFor(10 * SECONDS);
         new Operator(stage.cluster).recover();
 
         Question all = Question.search(stage.town.whole());
-        assertThat(read(stage, all)).hasSize(1);
+        assertThat(read(stage, Question.export(List.of())).getFirst().timeLeft())
+                .isGreaterThan(Duration.ofNanos(due - SECONDS - stage.world.now()));
         stage.world.runFor(due - 2 * SECONDS - stage.world.now());
-        List<Item> left = read(stage, all);
-        KnownIssue.shows(
-                "an item that is not due",
-                () -> assertThat(left).as("an item that is not due").hasSize(1));
+        assertThat(read(stage, all)).as("an item that is not due").hasSize(1);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(read(stage, all)).isEmpty();
+    }
+
+    @Test
+    void soDoesOneWhoseHomeNeverLearnsOfItsPause() {
+        Stage stage = stage(7);
+        List<Machine> sleepers = stage.cluster.machines.subList(0, 3);
+        List<Machine> others = stage.cluster.machines.subList(3, 6);
+        put(stage, 0, 1000);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.place(Key.CONTROL, others);
+        stage.place(Stage.key(bike(0), stage.town.place()), others);
+        stage.place(HOME, sleepers);
+        stage.cluster.network.setCensor(message -> {
+            Message.Builder timeless = message.toBuilder();
+            if (message.getControlReply().hasReport()) {
+                timeless.getControlReplyBuilder().getReportBuilder().clearTime();
+            }
+            return message.getControl().hasOrders() ? Message.getDefaultInstance() : timeless.build();
+        });
+        List<Runnable> wakes =
+                sleepers.stream().map(machine -> machine.computer.suspend()).toList();
+        stage.world.runFor(40 * SECONDS);
+        wakes.forEach(Runnable::run);
+        stage.world.runFor(5 * SECONDS);
+        long due = put(stage, 0, 200);
+        sleepers.forEach(machine -> machine.stop(false));
+        sleepers.forEach(Machine::wipe);
+        stage.cluster.network.setCensor(message -> message);
+        sleepers.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        new Operator(stage.cluster).recover();
+
+        assertGoes(stage, due);
     }
 
     @ParameterizedTest

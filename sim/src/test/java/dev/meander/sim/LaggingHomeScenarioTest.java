@@ -19,7 +19,6 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.List;
@@ -169,13 +168,29 @@ class LaggingHomeScenarioTest {
         recover();
 
         stage.world.runFor(due - SECONDS / 10 - stage.world.now());
-        Map<String, String> left = everything();
-        if (patched) {
-            KnownIssue.shows("not due", () -> assertThat(left).as("not due").hasSize(1));
-        } else {
-            assertThat(left).hasSize(1);
-        }
+        assertThat(everything()).as("not due").hasSize(1);
         stage.world.runFor(25 * SECONDS);
+        assertThat(everything()).isEmpty();
+    }
+
+    @Test
+    void norThatOfAPatchedItemWhoseHomeHasNoCopy() {
+        arrange(false);
+        machines.forEach(machine -> machine.computer.setClockRates(1.045, 1));
+        long due = stage.world.now() + 300 * SECONDS;
+        write(put(0, "fleeting").ttlSeconds(300));
+        stage.world.runFor(200 * SECONDS);
+        write(Write.patch("bikes", "b0").at(PARIS.lat(), PARIS.lon()));
+        survivor.stop(true);
+        survivor.wipe();
+        loseTheOthers();
+        survivor.start();
+
+        recover();
+
+        stage.world.runFor(due - SECONDS / 10 - stage.world.now());
+        assertThat(everything()).as("not due").hasSize(1);
+        stage.world.runFor(10 * SECONDS);
         assertThat(everything()).isEmpty();
     }
 

@@ -139,6 +139,7 @@ final class Controller {
         roster.heard(report);
         writable.heard(report);
         access.heard(report);
+        report.getLagsList().forEach(host.clusterTime().lags::add);
         boolean timed = report.hasTime() && report.getTimeEpoch() == epoch;
         upgrade.heard(report, timed);
         if (timed) {
@@ -146,6 +147,7 @@ final class Controller {
         }
         ReportReply.Builder reply = ReportReply.newBuilder()
                 .setTime(clocks.answer())
+                .addAllLags(host.clusterTime().lags.all())
                 .setEpoch(epoch)
                 .setAccessId(host.accessTable().getId())
                 .setWritable(writable.answer())

@@ -2,6 +2,7 @@ package dev.meander.server.cluster;
 
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.Clocks;
+import dev.meander.protocol.RangeKind;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
@@ -115,6 +116,7 @@ final class Reporter {
             host.addBrokenLinks(report.setSetup(host.setup()).setCatchingUp(!host.hasCaughtUp()));
             route.describe(report.setWritableNanos(host.writableNanos()));
             access.describe(report);
+            report.addAllLags(host.clusterTime().lags.all());
             if (reading != null) {
                 report.setTime(reading).setTimeEpoch(epoch);
             }
@@ -147,6 +149,12 @@ final class Reporter {
         answeredNanos = host.loop().nanos();
         mutedNanos = answeredNanos + Timing.rest(host.map(), answeredNanos - sentNanos);
         learnTime(reply.getTime(), sentNanos, sentMillis);
+        reply.getLagsList().forEach(host.clusterTime().lags::add);
+        if (reply.getTime().getEarliestMs() != 0
+                && host.clusterTime().isCurrent()
+                && led.values().stream().noneMatch(hint -> RangeKind.of(hint.getRange()) == RangeKind.CONTROL)) {
+            host.clusterTime().checked();
+        }
         serversUp = reply.getServersUp();
         meanWork = reply.getMeanWork();
         host.setCores(reply.getCores());

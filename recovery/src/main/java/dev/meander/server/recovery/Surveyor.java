@@ -176,6 +176,7 @@ final class Surveyor {
                 .setWaitsForRoom(replicas.waitsForRoom())
                 .setReads(reads.get())
                 .setTimeMs(timeMillis())
+                .addAllLags(services.clusterTime().lags.all())
                 .setClockLeadMs((services.clock().now() - services.loop().wallMicros()) / 1000)
                 .setBelowReserve(!replicas.hasRoom())
                 .setNewestVersion(services.version().known.newest())
@@ -209,7 +210,8 @@ final class Surveyor {
             SavedState saved = SavedState.read(contents, services.loop().random());
             CopySource copySource = CopySource.of(setAside, folder, saved);
             long cluster = saved.node().getCluster();
-            survey.addSetAside(saved.node().getNode());
+            survey.addSetAside(saved.node().getNode())
+                    .addAllLags(saved.node().getTime().getLagsList());
             if (saved.node().getOutdated() && !saved.node().getCutTail() && !contents.lostWrites()) {
                 survey.addRestoredFolders(folder);
             }

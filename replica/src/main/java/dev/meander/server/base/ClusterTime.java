@@ -1,9 +1,12 @@
 package dev.meander.server.base;
 
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Loop.Uptime;
+import dev.meander.wire.Change;
 import dev.meander.wire.Message;
+import dev.meander.wire.StepRequestOrBuilder;
 import dev.meander.wire.TimeBounds;
 import dev.meander.wire.TimeMemory;
 import dev.meander.wire.UptimeReply;
@@ -25,10 +28,17 @@ public final class ClusterTime {
 
     private static final long UNKNOWN = Long.MIN_VALUE;
 
+    /** The margin of expiry covers a lag of this much. */
+    private static final long HARMLESS_LAG_MILLIS = 1000;
+    /** A change that was logged in a lag may get a newer version while it is pending. */
+    private static final long PENDING_MICROS = 60_000_000;
+
+    public final TimeLags lags = new TimeLags();
     public final MachineClock machine;
     public final Pauses pauses;
 
     private final Loop loop;
+    private final VersionClock versions;
 
     /** The time less the machine's uptime. */
     private volatile long offsetMillis = UNKNOWN;
@@ -36,7 +46,11 @@ public final class ClusterTime {
     /** When it asked for the last answer that it has taken since its start. */
     private long askedNanos = UNKNOWN;
 
-    ClusterTime(Loop loop, CausalClock causal) {
+    /** The lowest version with a deadline that has passed here since another server last told the time. */
+    private long firstUnchecked = Long.MAX_VALUE;
+
+    ClusterTime(Loop loop, CausalClock causal, VersionClock versions) {
+        this.versions = versions;
         this.loop = loop;
         this.machine = new MachineClock(loop);
         this.pauses = new Pauses(loop, causal);
@@ -44,6 +58,7 @@ public final class ClusterTime {
 
     /** After a boot it resumes where it was saved, since nothing but a wall clock says how long the machine was off. */
     public void restore(TimeMemory saved) {
+        saved.getLagsList().forEach(lags::add);
         if (saved.getTimeMs() != 0) {
             Uptime up = machine.read();
             offsetMillis = up.boot() == saved.getBoot() && up.millis() >= saved.getUptimeMs()
@@ -59,6 +74,7 @@ public final class ClusterTime {
                 .setReachedMs(now.getClusterMs())
                 .setBoot(now.getBoot())
                 .setUptimeMs(now.getUptimeMs())
+                .addAllLags(lags.all())
                 .build();
     }
 
@@ -79,7 +95,35 @@ public final class ClusterTime {
         if (own < told.getEarliestMs() - slackMillis || own > latest + slackMillis) {
             offsetMillis = Math.clamp(own, told.getEarliestMs(), latest) - machine.millis();
         }
+        if (own != 0 && told.getEarliestMs() - own > HARMLESS_LAG_MILLIS && firstUnchecked != Long.MAX_VALUE) {
+            lags.add(TimeLags.of(firstUnchecked, versions.now() + PENDING_MICROS, told.getEarliestMs() - own));
+        }
         askedNanos = sinceNanos;
+    }
+
+    /** What it has just learned was from another server, and not from its own survey. */
+    public void checked() {
+        firstUnchecked = Long.MAX_VALUE;
+    }
+
+    /**
+     * From version 4, for the steps that this server sends or takes. Their deadlines lag if their sender's copy does, or if
+     * this one turns out to.
+     */
+    public void saw(StepRequestOrBuilder request) {
+        long first = Long.MAX_VALUE;
+        long last = 0;
+        for (Change step : request.getStepsList()) {
+            if (Attributes.hasDeadline(step.getAttributes())) {
+                first = Math.min(first, step.getVersion());
+                last = Math.max(last, step.getVersion());
+            }
+        }
+        firstUnchecked = Math.min(firstUnchecked, first);
+        long behind = last == 0 || request.getTimeMs() == 0 ? 0 : millis() - request.getTimeMs();
+        if (behind > HARMLESS_LAG_MILLIS) {
+            lags.add(TimeLags.of(first, last, behind));
+        }
     }
 
     /** 0 until a server with a new disk has been told. */

@@ -38,7 +38,7 @@ public record Services(
                 clock,
                 counters,
                 version,
-                new ClusterTime(loop, calls.causalClock()),
+                new ClusterTime(loop, calls.causalClock(), clock),
                 new SharedLock(),
                 new WitnessTokens());
     }

@@ -101,6 +101,9 @@ final class Combiner implements GroundLink.Waiter {
             StepRequest request = call.request();
             all.setGeneration(Math.min(all.getGeneration(), request.getGeneration()))
                     .addAllSteps(request.getStepsList());
+            if (request.getTimeMs() != 0 && (all.getTimeMs() == 0 || request.getTimeMs() < all.getTimeMs())) {
+                all.setTimeMs(request.getTimeMs());
+            }
             homes.add(request.getSender());
             bytes += request.getSerializedSize();
             for (DiskProgress disk : request.getDisksList()) {

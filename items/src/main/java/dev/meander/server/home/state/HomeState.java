@@ -422,7 +422,7 @@ public final class HomeState implements RangeState {
                             write,
                             new HomeRow(
                                     HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
-                            false,
+                            batch,
                             changes)
                     : NOT_DUE;
         }
@@ -469,7 +469,7 @@ public final class HomeState implements RangeState {
                 : write.getTtlMs() > 0
                         ? batch.getLatestMs() + write.getTtlMs()
                         : write.hasPatch() && exists ? row.deadline() : 0;
-        return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch.getNamesBases(), changes);
+        return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch, changes);
     }
 
     private Insertion insert(InsertRequest request, long clock, Changes changes) {
@@ -532,7 +532,7 @@ public final class HomeState implements RangeState {
     }
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
-    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, boolean namesBase, Changes changes) {
+    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, HomeBatch batch, Changes changes) {
         boolean existed = isItem(name, old);
         Change.Builder change = Change.newBuilder()
                 .setName(write.getName())
@@ -544,7 +544,7 @@ public final class HomeState implements RangeState {
         } else {
             ByteString attributes = write.getAttributes();
             if (write.hasPatch() && existed) {
-                change.setPatch(write.getPatch()).setBase(namesBase ? old.version() : 0);
+                change.setPatch(write.getPatch()).setBase(batch.getNamesBases() ? old.version() : 0);
             } else if (write.hasPatch()) {
                 attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
             }
@@ -554,7 +554,7 @@ public final class HomeState implements RangeState {
                     .setLon(write.getLon())
                     .setValue(write.getValue())
                     .setAttributes(
-                            write.getTtlMs() > 0
+                            write.getTtlMs() > 0 || (batch.getRestatesDeadlines() && row.deadline() != 0)
                                     ? Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs())
                                     : attributes)
                     .setFresh(!old.exists());
@@ -614,17 +614,17 @@ public final class HomeState implements RangeState {
                 pending.remove(dropped.change.getVersion());
             }
             HomeRow row = table().get(name);
+            long deadline = place.getDeadlineMs() == 0
+                    ? 0
+                    : Math.max(1, place.getDeadlineMs() + place.getAllowanceMs() - Skew.least(time));
+            time = Skew.allowing(time, place.getAllowanceMs(), deadline);
             // No client has the id 0. The row of an item that does not exist is deleted when its last receipt expires.
             Receipt sweep =
                     place.getCell() == HomeRow.NOWHERE ? new Receipt(0, 0, highestVersion + 1, false, false) : null;
             store(
                     name,
                     row,
-                    new HomeRow(
-                            place.getCell(),
-                            place.getVersion(),
-                            place.getDeadlineMs() == 0 ? 0 : Math.max(1, place.getDeadlineMs() - Skew.least(time)),
-                            row.liveReceipts(forgotten, sweep)),
+                    new HomeRow(place.getCell(), place.getVersion(), deadline, row.liveReceipts(forgotten, sweep)),
                     changes);
         }
         if (mend.getSetBack()) {
@@ -698,7 +698,8 @@ public final class HomeState implements RangeState {
     @Override
     public RangeMeta meta() {
         RangeMeta.Builder meta = RangeMeta.newBuilder();
-        return cuts.describe(fence.describe(time.getReachedMs() == 0 ? meta : meta.setTime(time)))
+        return cuts.describe(fence.describe(
+                        time.getReachedMs() == 0 && time.getAllowanceMs() == 0 ? meta : meta.setTime(time)))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(highestVersion)

@@ -55,7 +55,22 @@ public final class Skew {
     static HomeTime beforeMend(HomeTime time, boolean hasDeadlines) {
         return hasDeadlines && time.getReachedMs() != 0
                 ? time.toBuilder().setMended(true).build()
-                : HomeTime.getDefaultInstance();
+                : allowing(HomeTime.getDefaultInstance(), allowance(time), time.getAllowanceUntilMs());
+    }
+
+    /** With a deadline from the ground that a recovery has made so much later. */
+    static HomeTime allowing(HomeTime time, long millis, long deadline) {
+        return millis == 0
+                ? time
+                : time.toBuilder()
+                        .setAllowanceMs(Math.max(millis, allowance(time)))
+                        .setAllowanceUntilMs(Math.max(deadline, time.getAllowanceUntilMs()))
+                        .build();
+    }
+
+    /** The most that a recovery has added to any deadline that is yet to come. */
+    public static long allowance(HomeTime time) {
+        return time.getReachedMs() < time.getAllowanceUntilMs() ? time.getAllowanceMs() : 0;
     }
 
     /** The latest time that a mended home may go on from. The cluster time may have lost more than the clocks of its copy. */

@@ -129,7 +129,9 @@ final class ExpiryClock {
 
     /** See {@code LocateReply.time_ms}. Empty until a round has ended. */
     OptionalLong exportMillis() {
-        return latest == 0 ? OptionalLong.empty() : OptionalLong.of(latestMillis() + Skew.least(time));
+        return latest == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(latestMillis() + Skew.least(time) - Skew.allowance(time));
     }
 
     private long latestMillis() {

@@ -215,6 +215,8 @@ final class HomeLog {
         again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
         batch.setFresh(Iterables.all(writes, itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
+        batch.setRestatesDeadlines(home.services.version().current() >= Protocol.SINCE_0_6
+                && home.state().hasExpiring());
         for (ItemWrite itemWrite : writes) {
             batch.addWrites(itemWrite.propose()).addCells(itemWrite.cell);
             if (!itemWrite.write().getBackground()) {

@@ -16,8 +16,8 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Attributes;
-import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.state.HomeRow;
@@ -288,7 +288,9 @@ final class Reconciler {
                 putBack.put(ItemName.of(suspect.name()), rescued.getVersion());
                 // Under its own version, the ground would take it for a step that comes late.
                 highestVersion = Math.max(highestVersion, session.clock()) + 1;
-                arrivals.add(rescued.toBuilder().setVersion(highestVersion).build());
+                arrivals.add(session.withAllowance(rescued).toBuilder()
+                        .setVersion(highestVersion)
+                        .build());
                 itemRepair = ItemRepair.withoutPending(
                         Stream.concat(suspect.evidence.stream(), Stream.of(evidenceOf(arrivals.getLast())))
                                 .toList(),
@@ -296,7 +298,9 @@ final class Reconciler {
                         revived);
             }
             departures.addAll(itemRepair.departures());
-            Optional.ofNullable(itemRepair.row()).map(this::allowForDrift).ifPresent(rows::add);
+            Optional.ofNullable(itemRepair.row())
+                    .map(place -> withAllowance(place, suspect.markAt))
+                    .ifPresent(rows::add);
             boolean mayBeDeleted = harm == ItemRepair.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
             report.mended(
                     ItemName.of(suspect.name()),
@@ -336,21 +340,15 @@ final class Reconciler {
                 || (revived.contains(name.homeKey()) && (forgotten || badBlocks.contains(StepService.keyOf(row))));
     }
 
-    /**
-     * The ground's deadlines are in the cluster time, which may run fast. A revived home no longer knows what that has gained
-     * since the write, so it gets the most that is possible. The version clock runs with the fastest machine, and so has
-     * gained no less on the wall clocks.
-     */
-    private Place allowForDrift(Place row) {
-        if (row.getDeadlineMs() == 0
-                || !revived.contains(ItemName.of(row.getName()).homeKey())) {
+    private Place withAllowance(Place row, ToLongFunction<Key> markAt) {
+        Key home = ItemName.of(row.getName()).homeKey();
+        if (row.getDeadlineMs() == 0 || !revived.contains(home)) {
             return row;
         }
-        long ageMillis = Math.max(0, session.clock() - row.getVersion()) / 1000;
-        return row.toBuilder()
-                .setDeadlineMs(row.getDeadlineMs()
-                        + Math.min(session.clockLeadMillis(), (long) (ageMillis * (Clocks.DRIFT - 1))))
-                .build();
+        long allowance = session.allowanceMillis(row.getVersion(), markAt.applyAsLong(home));
+        return session.version >= Protocol.SINCE_0_6
+                ? row.toBuilder().setAllowanceMs(allowance).build()
+                : row.toBuilder().setDeadlineMs(row.getDeadlineMs() + allowance).build();
     }
 
     private static Evidence evidenceOf(Change arrival) {

@@ -83,7 +83,8 @@ final class Report {
                 .limit(Findings.Items.NAMED - saved.size())
                 .forEach(row -> saved.put(ItemName.of(row.getName()), row.getVersion()));
         if (!rows.isEmpty()) {
-            damageLists.addFile(file.append(rows, session.clusterMillis()));
+            damageLists.addFile(
+                    file.append(rows.stream().map(session::withAllowance).toList(), session.clusterMillis()));
             rows.forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.UNSURE));
         }
     }

@@ -5,16 +5,21 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.TimeLags;
 import dev.meander.server.rollback.DiskPeers;
+import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
@@ -75,10 +80,13 @@ final class Session {
     /** By node, the cluster time that it last gave, less this loop's clock. */
     private final Map<Long, Long> timeOffsets = new HashMap<>();
 
+    private final TimeLags lags = new TimeLags();
     private long clock;
     private long liveMillis;
     private long savedMillis;
+    /** How far the version clock is ahead of the slowest wall clock. */
     private long clockLeadMillis;
+
     private long progressNanos;
 
     Session(Loop loop, Network network) {
@@ -112,12 +120,32 @@ final class Session {
         return offsets.isEmpty() ? savedMillis : offsets.get(offsets.size() / 2) + loop.nanos() / 1_000_000;
     }
 
-    /** How far the version clock is ahead of the slowest wall clock. */
-    long clockLeadMillis() {
-        return clockLeadMillis;
+    /**
+     * By how much the ground's deadline in a row of this version may be too early, which only its home knew. The cluster time
+     * may have lagged at the write, and have run fast since. The version clock runs with the fastest machine, and so has
+     * gained no less on the wall clocks.
+     *
+     * @param homeMark that of the home's copy, or 0. The lost replicas may have had no right clock from then on.
+     */
+    long allowanceMillis(long version, long homeMark) {
+        long ageMillis = Math.max(0, clock - (homeMark == 0 ? version : Math.min(version, homeMark))) / 1000;
+        return lags.millisAt(version) + Math.min(clockLeadMillis, (long) (ageMillis * (Clocks.DRIFT - 1)));
+    }
+
+    /** For a row that will get a new version. */
+    Change withAllowance(Change row) {
+        byte[] bytes = row.getAttributes().toByteArray();
+        long deadline = Attributes.deadline(bytes, 0, bytes.length);
+        ByteString fields = row.getAttributes().substring(Attributes.afterDeadline(bytes, 0, bytes.length));
+        return deadline == 0
+                ? row
+                : row.toBuilder()
+                        .setAttributes(Attributes.withDeadline(fields, deadline + allowanceMillis(row.getVersion(), 0)))
+                        .build();
     }
 
     private void learnTime(RecoveryReply.Survey survey) {
+        survey.getLagsList().forEach(lags::add);
         clockLeadMillis = Math.max(clockLeadMillis, survey.getClockLeadMs());
         if (survey.getTimeMs() != 0) {
             timeOffsets.put(survey.getSelf().getId(), survey.getTimeMs() - loop.nanos() / 1_000_000);
