@@ -264,7 +264,11 @@ class HomeTimeScenarioTest {
 
         new Operator(stage.cluster).recover();
 
-        assertGoes(stage, due);
+        Question all = Question.search(stage.town.whole());
+        stage.world.runFor(due - 10 * MILLIS - stage.world.now());
+        assertThat(read(stage, all)).hasSize(1);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(read(stage, all)).isEmpty();
     }
 
     @ParameterizedTest

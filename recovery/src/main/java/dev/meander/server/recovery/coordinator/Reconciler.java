@@ -46,6 +46,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -299,7 +300,7 @@ final class Reconciler {
             }
             departures.addAll(itemRepair.departures());
             Optional.ofNullable(itemRepair.row())
-                    .map(place -> withAllowance(place, suspect.markAt))
+                    .map(place -> withAllowance(place, suspect))
                     .ifPresent(rows::add);
             boolean mayBeDeleted = harm == ItemRepair.Harm.LOST && mayBeDeletedInBadBlock(suspect.evidence);
             report.mended(
@@ -340,12 +341,18 @@ final class Reconciler {
                 || (revived.contains(name.homeKey()) && (forgotten || badBlocks.contains(StepService.keyOf(row))));
     }
 
-    private Place withAllowance(Place row, ToLongFunction<Key> markAt) {
+    private Place withAllowance(Place row, Suspect suspect) {
         Key home = ItemName.of(row.getName()).homeKey();
         if (row.getDeadlineMs() == 0 || !revived.contains(home)) {
             return row;
         }
-        long allowance = session.allowanceMillis(row.getVersion(), markAt.applyAsLong(home));
+        // Since the home's copy, its lost replicas may have had no right clock.
+        long since = LongStream.concat(
+                        suspect.evidence.stream().mapToLong(Evidence::getVersion),
+                        LongStream.of(suspect.markAt.applyAsLong(home)))
+                .filter(version -> version != 0)
+                .reduce(row.getVersion(), Math::min);
+        long allowance = session.allowanceMillis(row.getVersion(), since);
         return session.version >= Protocol.SINCE_0_6
                 ? row.toBuilder().setAllowanceMs(allowance).build()
                 : row.toBuilder().setDeadlineMs(row.getDeadlineMs() + allowance).build();

@@ -125,10 +125,10 @@ final class Session {
      * may have lagged at the write, and have run fast since. The version clock runs with the fastest machine, and so has
      * gained no less on the wall clocks.
      *
-     * @param homeMark that of the home's copy, or 0. The lost replicas may have had no right clock from then on.
+     * @param since the version from which gains count
      */
-    long allowanceMillis(long version, long homeMark) {
-        long ageMillis = Math.max(0, clock - (homeMark == 0 ? version : Math.min(version, homeMark))) / 1000;
+    long allowanceMillis(long version, long since) {
+        long ageMillis = Math.max(0, clock - since) / 1000;
         return lags.millisAt(version) + Math.min(clockLeadMillis, (long) (ageMillis * (Clocks.DRIFT - 1)));
     }
 
@@ -140,7 +140,8 @@ final class Session {
         return deadline == 0
                 ? row
                 : row.toBuilder()
-                        .setAttributes(Attributes.withDeadline(fields, deadline + allowanceMillis(row.getVersion(), 0)))
+                        .setAttributes(Attributes.withDeadline(
+                                fields, deadline + allowanceMillis(row.getVersion(), row.getVersion())))
                         .build();
     }
 
