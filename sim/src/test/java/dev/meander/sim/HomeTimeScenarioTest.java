@@ -246,7 +246,11 @@ class HomeTimeScenarioTest {
         stage.cluster.network.setCensor(message -> {
             Message.Builder timeless = message.toBuilder();
             if (message.getControlReply().hasReport()) {
-                timeless.getControlReplyBuilder().getReportBuilder().clearTime();
+                timeless.getControlReplyBuilder()
+                        .getReportBuilder()
+                        .getTimeBuilder()
+                        .clearEarliestMs()
+                        .clearLatestMs();
             }
             return message.getControl().hasOrders() ? Message.getDefaultInstance() : timeless.build();
         });
