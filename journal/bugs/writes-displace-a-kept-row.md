@@ -1,12 +1,17 @@
-# Writes before a salvage displace the last row of an item
+# Writes before a salvage displaced the last row of an item
 
-**Open.** **Found by** a model reading the tests.
+**Found by** a model reading the tests.
 
-**How it shows.** An item moves to ground whose disks are then set back. Its old ground keeps its row after a restart, until the whole cluster serves. But if clients move enough other items before `recover`, the row goes. The item is listed as lost.
+**How it showed.** An item moved to ground whose disks were then set back. Its old ground keeps its row after a restart, until the whole cluster serves. But if clients moved enough other items before `recover`, the row went. The item was listed as lost.
 
-**Cause.** `PostRestartRetention` lets the ground forget once notes and kept rows have filled a quarter of their room. Notes are forgotten oldest first, and those are the ones that matter.
+**Cause.** `PostRestartRetention` let the ground forget once notes and kept rows had filled a quarter of their room. Notes are forgotten oldest first, and those are the ones that matter.
 
-**Tried.** Without that limit the test passes. It was put back for what the code then does, which was not run: while any one range is down, restarted servers forget nothing. Sound ground then refuses all moves and deletes
-once its notes fill the memory, and kept rows fill the disks, on which `recover` itself stops. A fix must keep the old notes and forget newer ones, which the floor and the numbering of notes do not allow.
+**Fix.** The limit does not hold once the status has shown an old disk. Kept rows then count against the room for notes, so moves are refused before a disk fills.
 
-**Test.** `KeptRowLimitsScenarioTest`, expected to fail.
+Taking the limit out altogether was tried first. Any lost range and a restart would then stop the moves on sound ground.
+
+**What is left.** Until a restored disk has started, it looks like a server that is down. A server that has not restarted keeps a row for the retention time only.
+
+**Cost.** Between a restore and `recover`, restarted servers refuse moves and deletes once that room is full.
+
+**Test.** `KeptRowLimitsScenarioTest`.

@@ -16,7 +16,6 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +116,27 @@ class DoubtfulRowsScenarioTest {
         assertThat(findings.unsureFiles()).isEmpty();
     }
 
+    /** The delete is only in the damaged copies' logs, and the home's rows cannot be read. */
+    @Test
+    void aCopyThatLacksOnlyTheEndOfTheLogLendsItsRowsWithoutAHome() {
+        lagging.stop(false);
+        assertThat(stage.client
+                        .writeNow(new Edit(bike(0), null, 0, Condition.NONE))
+                        .error())
+                .isNull();
+        stopAll();
+        assertThat(best.drive.image.rows(Span.of(Stage.key(bike(0), PARIS))))
+                .as("no checkpoint has the delete")
+                .isNotEmpty();
+        best.drive.damage(Span.GROUND);
+        best.drive.damage(Span.HOMES);
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactly("b1");
+        assertThat(findings.unsure().first()).doesNotContain(bike(1).stored());
+    }
+
     @Test
     void aRunOutlastsASlowLender() {
         deleteAfterASnapshot();
@@ -129,7 +149,9 @@ class DoubtfulRowsScenarioTest {
             }
         });
 
-        KnownIssue.shows("cannot read the disk of n2", run::await);
+        run.await();
+
+        assertThat(served()).containsExactly("b1");
     }
 
     @Test
@@ -141,8 +163,8 @@ class DoubtfulRowsScenarioTest {
         best.stop(false);
         best.start();
 
-        KnownIssue.shows("it has restarted", run::await);
-        operator.recover();
+        run.await();
+
         assertThat(served()).containsExactly("b1");
     }
 

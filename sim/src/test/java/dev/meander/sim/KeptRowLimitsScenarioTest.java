@@ -17,18 +17,18 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A bike leaves Paris after the snapshots of Sydney's disks, and its kept row goes before a recovery can use it. */
+/** A bike leaves Paris after the snapshots of Sydney's disks, so only its kept row is left for a recovery. */
 class KeptRowLimitsScenarioTest {
     private static final Point PARIS = new Point(48.85, 2.35);
     private static final Point LYON = new Point(45.76, 4.84);
@@ -59,8 +59,8 @@ class KeptRowLimitsScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSalvageListsTheItemThatWritesBeforeItHaveDisplaced(boolean writeMuch) {
+    @ValueSource(ints = {0, 1, 9})
+    void writesBeforeASalvageDisplaceNoKeptRow(int thirdsOfRoom) {
         snapshot(early);
         stage.put(BIKE, SYDNEY);
         stage.world.runFor(2 * SECONDS);
@@ -76,28 +76,31 @@ class KeptRowLimitsScenarioTest {
         early.forEach(Machine::start);
         stage.world.runFor(20 * SECONDS);
 
-        long moves = writeMuch ? settings.noteBytes() / 3 / CRATE_BYTES : 10;
-        for (int move = 0; move < moves; move++) {
-            Edit edit = new Edit(new Name("crates", "c"), move % 2 == 0 ? PARIS : LYON, CRATE_BYTES, Condition.NONE);
-            assertThat(stage.client.writeNow(edit).error()).isNull();
-        }
+        long moves = 10 + thirdsOfRoom * settings.noteBytes() / 3 / CRATE_BYTES;
+        boolean allSaved = LongStream.range(0, moves).allMatch(move -> moveCrate(move % 2 == 0 ? PARIS : LYON));
+        assertThat(allSaved).isEqualTo(thirdsOfRoom < 3);
         stage.world.runFor(70 * SECONDS);
 
         stage.cluster.network.setCensor(message -> message);
-        recoverTheBike(writeMuch);
+        recoverTheBike();
+        stage.world.runFor(5 * SECONDS);
+        assertThat(moveCrate(PARIS)).isTrue();
+        assertThat(moveCrate(LYON)).isTrue();
     }
 
-    private void recoverTheBike(boolean isLost) {
+    private boolean moveCrate(Point to) {
+        return stage.client
+                        .writeNow(new Edit(new Name("crates", "c"), to, CRATE_BYTES, Condition.NONE))
+                        .error()
+                == null;
+    }
+
+    private void recoverTheBike() {
         var findings = new Operator(stage.cluster).recover();
         List<Name> left = everything();
         assertThat(findings.restored().needSalvage()).isTrue();
-        if (isLost) {
-            KnownIssue.shows(
-                    "a kept row", () -> assertThat(left).as("a kept row").contains(BIKE));
-        } else {
-            assertThat(left).contains(BIKE);
-        }
-        assertThat(findings.gone().first()).isEqualTo(isLost ? List.of(BIKE.stored()) : List.of());
+        assertThat(left).contains(BIKE);
+        assertThat(findings.gone().first()).isEmpty();
     }
 
     /** And the planner's orders, so that the ranges stay where they are. */

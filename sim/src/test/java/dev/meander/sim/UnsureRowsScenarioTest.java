@@ -17,6 +17,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.wire.Copy;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A lagging replica has four bikes in Paris. Since then b0 has moved to Rome, b1 has been deleted, b2 has been put
@@ -135,11 +138,17 @@ class UnsureRowsScenarioTest {
     }
 
     /** A server erases a replica that its range has left, also during a recovery. This asks for one that it does not have. */
-    @Test
-    void aLaggingCopyThatIsErasedMeanwhileDoesNotStopTheRun() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaggingCopyThatIsErasedMeanwhileDoesNotStopTheRun(boolean hasSuccessor) {
         loseReplicas(best, Span.of(Key.CONTROL));
         startAll();
         long node = lagging.host().self().getId();
+        long otherRange = ranges.stream()
+                .filter(range -> Wire.span(range).contains(Key.FIRST_HOME))
+                .findAny()
+                .orElseThrow()
+                .getId();
         AtomicInteger asked = new AtomicInteger();
         stage.cluster.network.setCensor(message -> {
             if (message.getRecovery().getBorrow().getSource().getNode() != node) {
@@ -147,11 +156,9 @@ class UnsureRowsScenarioTest {
             }
             asked.incrementAndGet();
             Message.Builder other = message.toBuilder();
-            other.getRecoveryBuilder()
-                    .getBorrowBuilder()
-                    .getSourceBuilder()
-                    .getRangeBuilder()
-                    .setId(1);
+            Copy.Builder source = other.getRecoveryBuilder().getBorrowBuilder().getSourceBuilder();
+            source.setReplica(source.getReplica() + 1000);
+            source.getRangeBuilder().setId(hasSuccessor ? otherRange : 1);
             return other.build();
         });
 

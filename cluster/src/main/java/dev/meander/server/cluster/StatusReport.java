@@ -151,6 +151,8 @@ final class StatusReport {
             return ClusterStatus.newBuilder()
                     .setCurrent(status.getCurrent())
                     .setServing(status.getServing())
+                    .setHasOldDisk(status.getNodesList().stream()
+                            .anyMatch(node -> node.getState().equals("outdated")))
                     .build();
         }
         return request.getWithoutRanges() ? status.toBuilder().clearRanges().build() : status;

@@ -209,7 +209,7 @@ public final class StepService {
         }
         survey();
         all.setAllWritable(allWritableNanos != 0)
-                .setNotesFull(replica.changingState().noteBytes() > mostNoteBytes);
+                .setNotesFull(replicas.postRestartRetention.chargedBytes(replica.changingState()) > mostNoteBytes);
         all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
         StepCall.answer(calls, all.build(), (request, reply) -> addHints(request, replica, reply));
     }
@@ -237,7 +237,7 @@ public final class StepService {
             Collection<Replica> ground = replicas.overlapping(Span.GROUND);
             long room = services.settings().noteBytes();
             boolean full = ground.stream()
-                            .mapToLong(replica -> replica.state().noteBytes())
+                            .mapToLong(replica -> replicas.postRestartRetention.chargedBytes(replica.state()))
                             .sum()
                     > room;
             mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;

@@ -9,12 +9,16 @@ import java.util.function.Consumer;
 
 /** The way of a server that founds a range to the rows on any server's disk, its own included. */
 final class OtherDisks {
-    private static final long PATIENCE_NANOS = 30_000_000_000L;
+    /** Without a row read, as for the server that founds. */
+    private static final long PATIENCE_NANOS = 60_000_000_000L;
+
+    private static final long LONGEST_PAGE_NANOS = 10 * PATIENCE_NANOS;
     private static final long RETRY_NANOS = 200_000_000;
 
     private final Services services;
     private final BiConsumer<RecoveryRequest, Consumer<Message.Builder>> self;
     private final long run;
+    private final ReadCount reads;
     private final Consumer<String> failed;
 
     /** @param self serves a request on this server */
@@ -22,10 +26,12 @@ final class OtherDisks {
             Services services,
             BiConsumer<RecoveryRequest, Consumer<Message.Builder>> self,
             long run,
+            ReadCount reads,
             Consumer<String> failed) {
         this.services = services;
         this.self = self;
         this.run = run;
+        this.reads = reads;
         this.failed = failed;
     }
 
@@ -49,13 +55,21 @@ final class OtherDisks {
             fail(node, "it has been given up");
         } else {
             long leftNanos = deadlineNanos - services.loop().nanos();
-            services.calls().call(address, Message.newBuilder().setRecovery(request), leftNanos, reply -> {
-                if (reply.getCall() == 0 && services.loop().nanos() + RETRY_NANOS < deadlineNanos) {
-                    services.loop().schedule(RETRY_NANOS, () -> read(node, request, deadlineNanos, done));
-                } else {
-                    take(node, reply, done);
+            // Bounded, or two servers that wait for each other would take that for progress.
+            long beganNanos = services.loop().nanos();
+            WatchedCall call = new WatchedCall(services.loop(), services.calls(), address, leftNanos, (_, _) -> {
+                if (services.loop().nanos() - beganNanos < LONGEST_PAGE_NANOS) {
+                    reads.waited();
                 }
             });
+            var _ = call.send(Message.newBuilder().setRecovery(request))
+                    .thenAccept(reply -> services.loop().execute(() -> {
+                        if (reply.getCall() == 0 && services.loop().nanos() + RETRY_NANOS < deadlineNanos) {
+                            services.loop().schedule(RETRY_NANOS, () -> read(node, request, deadlineNanos, done));
+                        } else {
+                            take(node, reply, done);
+                        }
+                    }));
         }
     }
 

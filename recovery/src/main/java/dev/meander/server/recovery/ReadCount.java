@@ -16,6 +16,11 @@ final class ReadCount {
         return count.get();
     }
 
+    /** For a wait on another server's disk, which has a patience of its own. */
+    void waited() {
+        count.incrementAndGet();
+    }
+
     Disk.RowReader counting(Disk.RowReader reader) {
         return new Disk.RowReader() {
             @Override

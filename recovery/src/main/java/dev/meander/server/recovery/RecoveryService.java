@@ -9,6 +9,7 @@ import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.cluster.Host;
+import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
 import dev.meander.server.range.store.SavedState;
 import dev.meander.storage.Disk;
@@ -203,7 +204,7 @@ public final class RecoveryService {
         List<Span> spans = Lists.transform(ranges, Wire::span);
         StagedRanges rows =
                 new StagedRanges(replicas, spans, failure -> reply.accept(Wire.failed(Failure.Code.CONFLICT, failure)));
-        OtherDisks disks = new OtherDisks(services, this::handle, run, rows::fail);
+        OtherDisks disks = new OtherDisks(services, this::handle, run, reads, rows::fail);
         LentRows lent = new LentRows(loans, disks);
         Copy source = request.getRevive().getSource();
         open(
@@ -270,9 +271,11 @@ public final class RecoveryService {
                 built -> SetAsideSearch.pageOf(built, span, versions, page -> answer(page, checked)));
     }
 
+    /** Its range may have a new replica here by now. */
     private boolean isErased(Copy copy) {
+        Replica replica = replicas.get(copy.getRange().getId());
         return copy.getFolder().isEmpty()
-                ? replicas.get(copy.getRange().getId()) == null
+                ? replica == null || replicas.record(replica).getReplica() != copy.getReplica()
                 : Ids.nodeOf(copy.getReplica()) == services.node()
                         && !replicas.remnants().has(copy.getFolder());
     }
@@ -300,7 +303,7 @@ public final class RecoveryService {
     /** From the copy's own rows alone. */
     private void rebuild(Copy source, Span span, Consumer<Message.Builder> reply, Consumer<Rebuild> done) {
         Consumer<String> failed = reason -> reply.accept(Wire.failed(Failure.Code.CONFLICT, reason));
-        LentRows none = new LentRows(new Loans(), new OtherDisks(services, this::handle, run, failed));
+        LentRows none = new LentRows(new Loans(), new OtherDisks(services, this::handle, run, reads, failed));
         open(
                 source,
                 failed,

@@ -248,6 +248,9 @@ final class Surveyor {
                                 ? log.getBaseTerm()
                                 : log.getEntriesList().getLast().getTerm())
                 .setGeneration(record.getRange().getGeneration());
+        if (version >= Protocol.SINCE_0_6) {
+            copy.setAppliedTerm(log.getBaseTerm()).setAppliedIndex(log.getBaseIndex());
+        }
         Found found = new Found(copy, record, copySource);
         if (spans.isEmpty()) {
             return found;

@@ -30,12 +30,14 @@ final class Consent {
     private final Plan first;
     private final Set<Long> silent;
     private final String code;
+    private final Set<Long> atHand;
 
     /** @param away see {@link #formerDisksAway} */
     Consent(Session session, Census.Taker surveys, Census census, Plan plan, Set<Long> away) {
         this.session = session;
         this.surveys = surveys;
         this.first = plan;
+        this.atHand = atHand(census);
         this.silent = silent(census, plan);
         List<?> terms = List.of(
                 census.cluster(),
@@ -47,6 +49,24 @@ final class Consent {
                 new TreeSet<>(away));
         this.code =
                 Hashing.sha256().hashString(terms.toString(), UTF_8).toString().substring(0, CODE_DIGITS);
+    }
+
+    private Consent(Session session, Census.Taker surveys, Consent given) {
+        this.session = session;
+        this.surveys = surveys;
+        this.first = given.first;
+        this.silent = given.silent;
+        this.code = given.code;
+        this.atHand = given.atHand;
+    }
+
+    /** For a run that goes on in place of this one. Throws if it would lack a disk that this one had. */
+    Consent passedTo(Session next, Census.Taker nextSurveys, Set<Long> away) {
+        Set<Long> gone = Sets.intersection(away, atHand);
+        if (!gone.isEmpty()) {
+            throw refusal(code, gone);
+        }
+        return new Consent(next, nextSurveys, this);
     }
 
     /**

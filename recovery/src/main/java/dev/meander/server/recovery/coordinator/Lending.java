@@ -122,7 +122,7 @@ final class Lending {
     /** A lagging copy's row may have been deleted since. Unless some home would know of that, it is only a spare. */
     private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
         Spares.Source source = new Spares.Source(lender, loan.span(), loan.best());
-        boolean current = Plan.haveSameLog(lender, loan.best());
+        boolean current = Plan.haveSameLog(lender, loan.best()) || Plan.lacksOnlyTail(lender, loan.best());
         return gone(loan, lender, lacking).thenCompose(gone -> {
             Map<Boolean, List<Place>> sure = lacking.stream()
                     .filter(item -> !gone.contains(item))

@@ -189,6 +189,14 @@ record Plan(
                                 copy.getDamagedList().stream().map(Wire::span).noneMatch(bad -> bad.contains(homeKey)));
     }
 
+    /** Whether all that the lender has missed is still in the best copy's log, where no bad block hides it. */
+    static boolean lacksOnlyTail(Copy lender, Copy best) {
+        return lender.getRange().getId() == best.getRange().getId()
+                && best.getAppliedIndex() != 0
+                && lender.getLastTerm() >= best.getAppliedTerm()
+                && lender.getLastIndex() >= best.getAppliedIndex();
+    }
+
     static boolean haveSameLog(Copy one, Copy other) {
         return one.getRange().getId() == other.getRange().getId()
                 && one.getLastTerm() == other.getLastTerm()

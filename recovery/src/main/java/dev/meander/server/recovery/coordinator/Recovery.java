@@ -1,7 +1,9 @@
 package dev.meander.server.recovery.coordinator;
 
+import static com.google.common.base.Throwables.getRootCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +58,19 @@ public final class Recovery {
     /** Servers that are asked whether they can reach one that this process cannot. */
     private static final int WITNESSES = 5;
 
+    private static final int MAX_RESTARTS = 3;
+
     private final Session session;
     private final Census.Taker surveys;
     private final long passBytes;
     private final Consumer<String> progress;
     private final Report report;
     private final GivenUpDisks givenUp;
+    private final Supplier<Recovery> successor;
+    /** Of the run that this one has begun again, and how often that has happened. */
+    private @Nullable Consent inherited;
+
+    private int restarts;
 
     /** Where some disks have been restored from copies, others may have been too, and serve. */
     private boolean sawOldDisks;
@@ -84,6 +94,7 @@ public final class Recovery {
         this.progress = progress;
         this.report = new Report(session, unsure);
         this.givenUp = new GivenUpDisks(session);
+        this.successor = () -> new Recovery(loop, network, seeds, cluster, passBytes, unsure, progress);
     }
 
     /**
@@ -109,7 +120,46 @@ public final class Recovery {
                 .thenRun(() -> show.accept(report.findings()))
                 .thenCompose(_ -> plan != null ? report.damageLists.forget() : completedFuture(null))
                 .thenApply(_ -> report.findings())
-                .whenComplete((_, _) -> session.close());
+                .whenComplete((_, _) -> session.close())
+                .exceptionallyCompose(failure -> {
+                    if (!(getRootCause(failure) instanceof FenceLost lost)) {
+                        return failedFuture(failure);
+                    }
+                    progress.accept("A server has restarted, so the recovery begins again");
+                    Recovery next = successor.get();
+                    next.inherited = lost.consent;
+                    next.restarts = restarts + 1;
+                    return next.start(plan, salvage, show);
+                });
+    }
+
+    /** A server has forgotten this run. A new one takes over, as after an interruption, with the same consent. */
+    private static final class FenceLost extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient Consent consent;
+
+        FenceLost(Consent consent) {
+            this.consent = consent;
+        }
+    }
+
+    private CompletableFuture<Void> explain(Throwable failure, State fenced, Consent consent) {
+        return awaitReturn(session.loop.nanos())
+                .thenCompose(_ -> surveys.take(new SpanSet()))
+                .exceptionallyCompose(_ -> failedFuture(failure))
+                .thenCompose(census -> {
+                    requireNotOvertaken(fenced.census, census);
+                    boolean restarted = census.answers()
+                                    .keySet()
+                                    .containsAll(fenced.census.answers().keySet())
+                            && fenced.census.answers().keySet().stream()
+                                    .anyMatch(node ->
+                                            requireNonNull(census.answers().get(node))
+                                                            .getRun()
+                                                    < 0);
+                    return failedFuture(restarted && restarts < MAX_RESTARTS ? new FenceLost(consent) : failure);
+                });
     }
 
     private record State(Census census, Plan plan) {}
@@ -126,7 +176,9 @@ public final class Recovery {
                 progress.accept("No answer from " + Consent.names(session, disks)
                         + " with a disk of the lost ranges. A recovery gives up the items that only such a disk has");
             }
-            Consent consent = new Consent(session, surveys, state.census, state.plan, disks);
+            Consent consent = inherited == null
+                    ? new Consent(session, surveys, state.census, state.plan, disks)
+                    : inherited.passedTo(session, surveys, disks);
             report.code = consent.code();
             return consent;
         });
@@ -224,6 +276,7 @@ public final class Recovery {
             progress.accept("Founding " + fenced.plan.revivals().size() + " ranges anew");
             Founder founder = new Founder(session, fenced.census);
             return founder.revive(fenced.plan, new Lending(session, fenced.plan, report, passBytes / 4))
+                    .exceptionallyCompose(failure -> explain(failure, fenced, consent))
                     .thenCompose(_ -> enroll())
                     .thenCompose(_ -> mend(fenced))
                     .thenCompose(_ -> awaitServing(session.loop.nanos()));

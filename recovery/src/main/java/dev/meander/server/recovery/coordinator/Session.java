@@ -18,6 +18,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.TimeLags;
+import dev.meander.server.recovery.WatchedCall;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
@@ -39,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One run's way to the servers: what it knows of them, and its calls. Futures complete on the loop. */
 final class Session {
@@ -53,12 +53,6 @@ final class Session {
     private static final long CALL_NANOS = 30 * SECOND;
     /** The run gives up when no range's leader has done anything for it in this time. */
     private static final long STUCK_NANOS = 60 * SECOND;
-
-    /** A call that takes longer may be waiting for room on a disk. */
-    private static final long SLOW_NANOS = 5 * SECOND;
-
-    /** For a call that its {@link Watch} times. */
-    private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
 
     private static final int PARALLEL_CALLS = 8;
 
@@ -204,72 +198,28 @@ final class Session {
      * A long timeout begins anew whenever the server has read more rows for a recovery.
      */
     CompletableFuture<Message> call(String address, Message.Builder request, long timeoutNanos) {
-        CompletableFuture<Message> reply = new CompletableFuture<>();
-        boolean watched = timeoutNanos > SLOW_NANOS;
-        calls.call(address, request, watched ? NEVER_NANOS : timeoutNanos, message -> {
-            clock = Math.max(clock, message.getClock());
-            learnTime(message.getRecoveryReply().getSurvey());
-            reply.complete(message);
-        });
-        if (watched) {
-            Watch watch = new Watch(address, timeoutNanos, reply);
-            var _ = reply.whenComplete((_, _) -> watch.awaited = null);
-            watch.goOn();
+        if (timeoutNanos > WatchedCall.POLL_NANOS) {
+            return new WatchedCall(loop, calls, address, timeoutNanos, Session::failIfFull)
+                    .send(request)
+                    .thenApply(this::heard);
         }
+        CompletableFuture<Message> reply = new CompletableFuture<>();
+        calls.call(address, request, timeoutNanos, message -> reply.complete(heard(message)));
         return reply;
     }
 
-    /** Asks the server of a slow call how it is getting on, and ends the call if it is not. */
-    private final class Watch {
-        private final String address;
-        private final long timeoutNanos;
+    private Message heard(Message reply) {
+        clock = Math.max(clock, reply.getClock());
+        learnTime(reply.getRecoveryReply().getSurvey());
+        return reply;
+    }
 
-        /** Null once it is complete: the timer must not keep the reply, which may be a large page. */
-        private @Nullable CompletableFuture<Message> awaited;
-
-        private long reads;
-        private long sinceNanos = loop.nanos();
-
-        Watch(String address, long timeoutNanos, CompletableFuture<Message> awaited) {
-            this.address = address;
-            this.timeoutNanos = timeoutNanos;
-            this.awaited = awaited;
-        }
-
-        void goOn() {
-            loop.schedule(SLOW_NANOS, () -> {
-                if (awaited != null) {
-                    RecoveryRequest.Builder request =
-                            RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.getDefaultInstance());
-                    calls.call(
-                            address,
-                            message(request),
-                            SLOW_NANOS,
-                            reply -> judge(reply.getRecoveryReply().getSurvey()));
-                }
-            });
-        }
-
-        /** The survey is empty if the server has not answered. */
-        private void judge(RecoveryReply.Survey survey) {
-            if (awaited == null) {
-                return;
-            }
-            if (survey.getReads() > reads) {
-                reads = survey.getReads();
-                sinceNanos = loop.nanos();
-            }
-            if (survey.getWaitsForRoom()) {
-                awaited.completeExceptionally(new RecoveryException(
-                        Failure.Code.UNAVAILABLE,
-                        "the disk of " + survey.getSelf().getName()
-                                + " is too full for it to take part. Free some space there, and run this again"));
-            } else if (loop.nanos() - sinceNanos >= timeoutNanos) {
-                awaited.complete(Wire.failed(Failure.Code.IN_DOUBT, address + ": no reply in time")
-                        .build());
-            } else {
-                goOn();
-            }
+    private static void failIfFull(RecoveryReply.Survey survey, CompletableFuture<Message> reply) {
+        if (survey.getWaitsForRoom()) {
+            reply.completeExceptionally(new RecoveryException(
+                    Failure.Code.UNAVAILABLE,
+                    "the disk of " + survey.getSelf().getName()
+                            + " is too full for it to take part. Free some space there, and run this again"));
         }
     }
 

@@ -5,7 +5,9 @@ import dev.meander.server.base.Services;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
+import dev.meander.wire.Server;
 import dev.meander.wire.StatusRequest;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -16,13 +18,18 @@ import java.util.stream.Stream;
 public final class PostRestartRetention {
     private static final long ASK_NANOS = 2_000_000_000L;
 
-    /** Of the room for notes. So no move is ever refused for the sake of this. */
+    /** Of the room for notes. So no move is refused for the sake of this, unless a disk has gone back. */
     private static final int ROOM_SHARE = 4;
 
     private final Services services;
     private final Supplier<Stream<RangeState>> ground;
     private long askedNanos = Long.MIN_VALUE / 2;
     private boolean allServed;
+    private boolean answered;
+    private boolean sawOldDisk;
+    /** Without a control range each server knows only its own disk, so all are asked in turn. */
+    private int unanswered;
+
     private long weighedNanos = Long.MIN_VALUE / 2;
     private boolean outOfRoom;
 
@@ -42,7 +49,8 @@ public final class PostRestartRetention {
     }
 
     /**
-     * Whether the ground may forget notes, and the rows that they keep. It also may once writes have left too many of them.
+     * Whether the ground may forget notes, and the rows that they keep. It also may once writes have left too many of them,
+     * if no disk is known to have gone back.
      * First asked when a retention has passed, by when old disks have been found out.
      */
     public boolean isOver() {
@@ -54,20 +62,32 @@ public final class PostRestartRetention {
                             .sum()
                     > services.settings().noteBytes() / ROOM_SHARE;
         }
-        return outOfRoom || hasSeenAllServe();
+        return hasSeenAllServe() || (outOfRoom && answered && !sawOldDisk);
+    }
+
+    /** What counts against the room for notes. Rows that are kept without end do, or they would fill the disk. */
+    public long chargedBytes(RangeState state) {
+        return state.noteBytes() + (sawOldDisk && !hasSeenAllServe() ? state.keptBytes() : 0);
     }
 
     private void askForStatus() {
-        String own = services.addressOf(services.node());
-        if (own != null) {
+        List<Server> servers = services.map().servers();
+        String address = services.addressOf(
+                unanswered == 0
+                        ? services.node()
+                        : servers.get(unanswered++ % servers.size()).getId());
+        if (address != null) {
             Message.Builder request = Message.newBuilder()
                     .setControl(ControlRequest.newBuilder()
                             .setStatus(StatusRequest.newBuilder()
                                     .setWithoutRanges(true)
                                     .setOnlyServing(services.version().current() >= Protocol.SINCE_0_5)));
-            services.calls().call(own, request, ASK_NANOS, reply -> {
+            services.calls().call(address, request, ASK_NANOS, reply -> {
                 ClusterStatus status = reply.getControlReply().getStatus();
                 allServed |= status.getCurrent() && status.getServing();
+                answered = true;
+                sawOldDisk |= status.getHasOldDisk();
+                unanswered = status.getCurrent() ? 0 : Math.max(1, unanswered);
             });
         }
     }
