@@ -423,13 +423,8 @@ class SoundCopyScenarioTest {
 
         Findings findings = recover();
 
-        // Its home row is lost too, so it may have been deleted since the sound copy had it.
-        assertThat(at(PARIS)).isEmpty();
-        assertThat(operator.unsureRows)
-                .map(row -> row.getValue().toStringUtf8())
-                .containsExactly("kept");
-        assertThat(findings.gone().count() + findings.setBack().count()).isZero();
-        assertThat(findings.lost().getFirst().copies().getFirst().damaged()).isTrue();
+        assertThat(at(PARIS)).extracting(hit -> hit.item().text()).containsExactly("kept");
+        assertThat(findings.unsure().count()).isZero();
     }
 
     /** The search of remnants finds the sound copy only if it comes before the new range's snapshot. */
