@@ -43,6 +43,10 @@ public final class Changes {
     interface PackedTarget {
         void row(PackedRow row);
 
+        default void lentRow(PackedRow head, byte[] value) {
+            row(head.with(value));
+        }
+
         void deleteRows(Span span);
 
         void cullRows(Span span, byte[] prefix);
@@ -64,6 +68,7 @@ public final class Changes {
 
     private final List<HistoryEdit> history = new ArrayList<>(0);
     private int rows;
+    private int lentRows;
     private long bytes;
     private long liveBytes;
     private boolean largerThanMemory;
@@ -86,6 +91,13 @@ public final class Changes {
     /** Copies the name, and the value from a part of a larger array. */
     public void putRow(Key key, byte[] name, byte[] source, int offset, int length) {
         reserve(name.length + length).put(key, name, source, offset, length);
+    }
+
+    /** Keeps the array, whose first {@code length} bytes are the value and must not change afterwards. */
+    public void lendRow(Key key, byte[] name, byte[] source, int length) {
+        PackedRow head = PackedRow.head(key, name, length);
+        lentRows++;
+        add(head.end(), target -> target.lentRow(head, source));
     }
 
     public void deleteRow(Key key, byte[] name) {
@@ -159,6 +171,7 @@ public final class Changes {
         other.steps.forEach(step -> steps.add(new Step(rows + step.rowsBefore, step.change)));
         chunks.addAll(other.chunks);
         rows += other.rows;
+        lentRows += other.lentRows;
         bytes += other.bytes;
     }
 
@@ -235,7 +248,7 @@ public final class Changes {
     }
 
     int rows() {
-        return rows;
+        return rows + lentRows;
     }
 
     /** Of changes that are all of rows. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,8 @@ final class NetChanges implements Changes.PackedTarget {
     private final int[] starts;
     private final long[] cells;
     private int count;
+    /** The values of the rows of which {@link #arrays} has only the heads. */
+    private final IdentityHashMap<byte[], byte[]> lent = new IdentityHashMap<>();
 
     private NetChanges(int rows) {
         arrays = new byte[rows][];
@@ -66,6 +69,12 @@ final class NetChanges implements Changes.PackedTarget {
     }
 
     @Override
+    public void lentRow(PackedRow head, byte[] value) {
+        row(head);
+        lent.put(head.bytes, value);
+    }
+
+    @Override
     public void deleteRows(Span span) {
         erased.add(span);
         dropRows(span, new byte[0]);
@@ -97,12 +106,14 @@ final class NetChanges implements Changes.PackedTarget {
         return PackedRow.at(arrays[number], starts[number]);
     }
 
-    private static void writeLastOfEach(List<PackedRow> rows, RunWriter out) throws IOException {
+    private void writeLastOfEach(List<PackedRow> rows, RunWriter out) throws IOException {
         // The sort is stable, so the changes of one row stay in order.
         rows.sort(null);
         for (int i = 0; i < rows.size(); i++) {
             if (i + 1 == rows.size() || rows.get(i).compareTo(rows.get(i + 1)) != 0) {
-                out.add(rows.get(i));
+                PackedRow row = rows.get(i);
+                byte[] value = lent.isEmpty() ? null : lent.get(row.bytes);
+                out.add(value == null ? row : row.with(value));
             }
         }
     }

@@ -48,6 +48,20 @@ final class PackedRow implements Comparable<PackedRow> {
         return at + HEADER_BYTES + name.length;
     }
 
+    /** A row in an array of its own, which ends where the value would begin. */
+    static PackedRow head(Key key, byte[] name, int valueBytes) {
+        byte[] bytes = new byte[HEADER_BYTES + name.length];
+        putHead(bytes, 0, key, name, valueBytes);
+        return at(bytes, 0);
+    }
+
+    /** Of a {@link #head}: the whole row, with the value that the array starts with. */
+    PackedRow with(byte[] value) {
+        byte[] whole = Arrays.copyOf(bytes, end());
+        System.arraycopy(value, 0, whole, valueStart(), end() - valueStart());
+        return at(whole, 0);
+    }
+
     boolean isDeletion() {
         return (int) INT.get(bytes, start) == DELETED;
     }

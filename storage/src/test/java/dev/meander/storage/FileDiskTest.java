@@ -79,6 +79,25 @@ class FileDiskTest {
     }
 
     @Test
+    void lentRowsTakeTheirPlaceAmongTheOtherChanges() throws IOException {
+        Key key = new Key(5, 6);
+        byte[] value = {7, 8, 9};
+        Changes changes = new Changes();
+        changes.deleteRow(key, new byte[] {2});
+        changes.lendRow(key, new byte[] {2}, value, 2);
+        changes.lendRow(key, new byte[] {3}, value, 3);
+        changes.deleteRow(key, new byte[] {3});
+        changes.putRow(key, new byte[] {1}, value);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            driver.checkpoint(changes);
+            assertThat(driver.read(Span.ALL))
+                    .containsExactly(
+                            Model.describe(key, new byte[] {1}, value),
+                            Model.describe(key, new byte[] {2}, new byte[] {7, 8}));
+        }
+    }
+
+    @Test
     void mergesKeepTheRowsAndFreeTheRest() throws IOException {
         Model model = new Model(4);
         try (Driver driver = new Driver(dir, Driver.SMALL)) {

@@ -63,6 +63,9 @@ public final class GroundState implements RangeState {
     private @Nullable SplitSampler splitSampler;
     private boolean counting;
     private Notes notes;
+    /** For the reads that begin before it is next open. */
+    private SharedPages storedPages = new SharedPages();
+
     private Completions completions = new Completions();
     /** See {@code RangeMeta.notes_at_start}. */
     private boolean notesAtStart;
@@ -162,11 +165,12 @@ public final class GroundState implements RangeState {
             return;
         }
         Notes stored = new Notes(span.start());
+        SharedPages shared = storedPages;
         Loader loader = new Loader() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
                 if (Notes.isPage(name)) {
-                    stored.load(key, value);
+                    stored.load(key, shared.intern(key, name, value));
                 }
             }
 
@@ -174,7 +178,7 @@ public final class GroundState implements RangeState {
             public void install() {
                 if (!open) {
                     rowLock.write(() -> notes = stored);
-                    open = true;
+                    setOpen();
                     openedNanos = reads.nanos();
                 }
             }
@@ -629,7 +633,10 @@ public final class GroundState implements RangeState {
     public Loader loader() {
         return new Loader() {
             final IndexBuilder builder = new IndexBuilder();
-            final Notes loadedNotes = new Notes(span.start());
+            // Nothing is applied meanwhile, and there may be no room for the notes twice.
+            final boolean readsNotes = !open;
+            final Notes loadedNotes = open ? notes : new Notes(span.start());
+            final SharedPages shared = storedPages;
             GroundIndex loaded = new GroundIndex();
             long newest;
 
@@ -644,14 +651,19 @@ public final class GroundState implements RangeState {
                     builder.add(key, bytes, nameAt, bytes, valueAt, end);
                     newest = Math.max(newest, Rows.version(bytes, valueAt));
                 } else if (Notes.isPage(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
-                    loadedNotes.load(key, Arrays.copyOfRange(bytes, valueAt, end));
+                    takePage(key, Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+                }
+            }
+
+            private void takePage(Key key, byte[] name, byte[] page) {
+                newest = Math.max(newest, new NotePage(key, page).highestVersion);
+                if (readsNotes) {
+                    loadedNotes.load(key, shared.intern(key, name, page));
                 }
             }
 
             @Override
             public void end() {
-                loadedNotes.forEachAfter(
-                        0, NotePage.ALL_LAYERS, (page, end) -> newest = Math.max(newest, page.version(end)));
                 loaded = builder.build();
             }
 
@@ -672,8 +684,13 @@ public final class GroundState implements RangeState {
         pageReads.cancel();
         pages.setWhole(all);
         notes = allNotes;
-        open = true;
+        setOpen();
         recount();
+    }
+
+    private void setOpen() {
+        open = true;
+        storedPages = new SharedPages();
     }
 
     @Override

@@ -49,6 +49,9 @@ final class NotePage {
     long layerBits;
 
     boolean unsaved;
+    /** A checkpoint may still need what is in its array. */
+    boolean lent;
+
     private ByteBuffer bytes;
 
     /** An empty page, which starts out in the given array. */

@@ -1,5 +1,7 @@
 package dev.meander.server.ground;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
@@ -8,6 +10,7 @@ import dev.meander.wire.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -167,12 +170,33 @@ final class NoteSeries {
         return highest;
     }
 
-    /** Deletes the stored pages, and lists the notes, oldest first. The series must not be used again. */
-    List<Position> dissolve(Changes changes) {
-        pages.forEach(page -> changes.deleteRow(page.key, rowName(page)));
-        List<Position> newestFirst = new ArrayList<>();
-        forEachAfter(0, NotePage.ALL_LAYERS, (page, end) -> newestFirst.add(new Position(page, end)));
-        return newestFirst.reversed();
+    /**
+     * Gives the notes, oldest first. It deletes each stored page and lets go of it on the way, so that copying the notes
+     * takes no more memory. The series must not be used again.
+     */
+    Iterator<Position> dissolve(Changes changes) {
+        ArrayDeque<NotePage> rest = new ArrayDeque<>(pages);
+        pages.clear();
+        spare.clear();
+        index = null;
+        return Iterators.concat(Iterators.transform(
+                Iterables.consumingIterable(rest).iterator(), page -> {
+                    changes.deleteRow(page.key, rowName(page));
+                    ArrayDeque<Position> notes = new ArrayDeque<>();
+                    for (int end = page.end(); end > 0; end = page.previous(end)) {
+                        notes.addFirst(new Position(page, end));
+                    }
+                    return notes.iterator();
+                }));
+    }
+
+    /** Writes all pages, without a copy. Notes may still be added, since they go behind what has been lent. */
+    void lend(Changes changes) {
+        for (NotePage page : pages) {
+            page.unsaved = false;
+            page.lent = true;
+            changes.lendRow(page.key, rowName(page), page.array(), page.end());
+        }
     }
 
     /** Writes the pages that have changed, which are the last ones. */
@@ -228,7 +252,8 @@ final class NoteSeries {
         spare.clear();
         for (NotePage page : forgotten) {
             // An array with no room left may be one that the disk lent.
-            if (page.array().length == NotePage.ROOM_BYTES
+            if (!page.lent
+                    && page.array().length == NotePage.ROOM_BYTES
                     && page.end() < NotePage.ROOM_BYTES
                     && spare.size() < pages.size()) {
                 spare.add(page.array());

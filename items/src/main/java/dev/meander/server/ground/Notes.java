@@ -2,6 +2,7 @@ package dev.meander.server.ground;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.NoteSeries.Position;
@@ -11,6 +12,7 @@ import dev.meander.wire.Note;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
@@ -104,20 +106,19 @@ final class Notes {
 
     /** Sorts the notes into the parts of a split, in one pass. Each cut must then be split off, the highest first. */
     void divide(List<Key> cuts, Changes changes) {
-        List<Position> all = new ArrayList<>();
-        series.forEach(each -> all.addAll(each.dissolve(changes)));
-        if (series.size() > 1) {
-            all.sort(Comparator.comparingLong(Position::number));
-        }
+        Iterator<Position> all = Iterators.mergeSorted(
+                series.stream().map(each -> each.dissolve(changes)).toList(),
+                Comparator.comparingLong(Position::number));
         Key start = series.getFirst().key;
         series.clear();
         series.add(new NoteSeries(start));
         cuts.forEach(cut -> series.add(new NoteSeries(cut)));
-        for (Position note : all) {
+        while (all.hasNext()) {
+            Position note = all.next();
             int found = Collections.binarySearch(cuts, note.page().origin(note.end()));
             series.get(found >= 0 ? found + 1 : -found - 1).copy(note);
         }
-        series.forEach(each -> each.save(changes));
+        series.forEach(each -> each.lend(changes));
         divided = true;
     }
 

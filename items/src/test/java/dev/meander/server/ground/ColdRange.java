@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A ground range with a disk of its own, whose checkpoints and reads happen when the test says. */
-final class ColdRange implements RangeState.Reads, Changes.Target {
+class ColdRange implements RangeState.Reads, Changes.Target {
     @SuppressWarnings("ArrayRecordComponent") // Only the comparator looks at it.
     private record Row(Key key, byte[] name) {}
 

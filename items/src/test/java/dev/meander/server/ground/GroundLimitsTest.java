@@ -8,8 +8,9 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
-import dev.meander.server.config.Heap;
+import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
+import dev.meander.testkit.FreshJvm;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -18,11 +19,16 @@ import dev.meander.wire.DropStep;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries that cost a ground range, or its other layers, more than they should. */
 class GroundLimitsTest {
+    private static final long MANY_NOTE_BYTES = 72 << 20;
     private static final ItemName BIKE =
             ItemName.of("bikes".getBytes(UTF_8), "b".repeat(500).getBytes(UTF_8));
     private static final Command ERASE = Command.newBuilder()
@@ -58,17 +64,73 @@ class GroundLimitsTest {
                 () -> assertThat(ground.prepare(ERASE, new ColdRange(ground))).isTrue());
     }
 
+    /** A server's notes may take over half of its heap. */
     @Test
-    void aSplitOfManyNotesStaysWithinTheRoomForChangedRows() {
-        Heap heap = new Heap(16 << 20);
-        for (long version = 2; ground.noteBytes() < heap.bytes() / 4; version++) {
+    void notesThatFitTheHeapOnlyOnceAreSplit() throws Exception {
+        Process process = FreshJvm.start(List.of("-Xmx128m", "-XX:+UseG1GC"), GroundLimitsTest.class, "split");
+        assertThat(process.waitFor()).as("exit code").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open first", "both at once"})
+    void notesThatFitTheHeapOnlyOnceAreOpenedAndLoaded(String order) throws Exception {
+        Process process = FreshJvm.start(List.of("-Xmx128m", "-XX:+UseG1GC"), GroundLimitsTest.class, order);
+        assertThat(process.waitFor()).as("exit code").isZero();
+    }
+
+    public static void main(String[] args) {
+        GroundLimitsTest test = new GroundLimitsTest();
+        if (args[0].equals("split")) {
+            test.splitManyNotes();
+        } else {
+            test.openAndLoad(args[0].equals("open first"));
+        }
+    }
+
+    private void splitManyNotes() {
+        for (long version = 2; ground.noteBytes() < MANY_NOTE_BYTES; version++) {
             move(version);
         }
+        long before = ground.noteBytes();
+        Key cut = new Key(Math.max(Geo.cell(0, 10), Geo.cell(0, 100)), 0);
         Changes changes = new Changes();
-        ground.beginSplit(List.of(new Key(Geo.cell(0, 100), 0)), changes);
-        KnownIssue.shows(
-                "changed rows",
-                () -> assertThat(changes.bytes()).as("changed rows").isLessThan(heap.changedRows()));
+        ground.beginSplit(List.of(cut), changes);
+        long right = ground.splitOff(cut, changes).noteBytes();
+        assertThat(right).isBetween(before / 3, before * 2 / 3).isEqualTo(before - ground.noteBytes());
+        assertThat(changes.bytes()).isGreaterThan(before);
+    }
+
+    private void openAndLoad(boolean opensFirst) {
+        ground.evict();
+        ColdRange disk = new ColdRange(ground) {
+            @Override
+            public void read(List<Span> spans, long bytes, long checkpoint, RangeState.Loader loader, Runnable ended) {
+                readManyNotes(loader);
+                super.read(spans, bytes, checkpoint, loader, ended);
+            }
+        };
+        ground.fetch(List.of(), disk, () -> {});
+        if (opensFirst) {
+            disk.finishReads();
+        }
+        RangeState.Loader whole = ground.loader();
+        readManyNotes(whole);
+        whole.end();
+        disk.finishReads();
+        whole.install();
+        assertThat(ground.noteBytes()).isGreaterThanOrEqualTo(MANY_NOTE_BYTES);
+    }
+
+    private static void readManyNotes(RangeState.Loader loader) {
+        for (long number = 1, bytes = 0; bytes < MANY_NOTE_BYTES; ) {
+            NotePage page = new NotePage(Span.GROUND.start(), number, new byte[NotePage.ROOM_BYTES]);
+            while (page.end() < NotePage.FULL_BYTES) {
+                page.add(number++, BIKE, Change.getDefaultInstance(), 0, 0, false);
+            }
+            byte[] name = ByteBuffer.allocate(9).putLong(1, page.firstNumber).array();
+            loader.row(page.key, name, Arrays.copyOf(page.array(), page.end()));
+            bytes += page.end();
+        }
     }
 
     /** To and fro. */
