@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** None fails without the fix yet. A scenario on six servers, with three clients that conflict on twelve names through twelve splits, passed either way, also with one slow follower, and was not kept. The gate probably has to open in the very turn that applies the split, since any later request ends the old leadership first. 2,000 seeds had not met it either.
+**Test.** `LateConflictScenarioTest`, whose five cases all halt with the same stack without the fix. The gate must open between the split and the next tick or request, and the home needs thousands of rows: a table of one page has a slot for any name. An earlier scenario with twelve names passed either way.
+
+**Twins.** None was found by reading. The other waits of a write or an insert are for the clocks, a row, the ground's check, the log and a step, and each looks at `isCurrent` afterwards.

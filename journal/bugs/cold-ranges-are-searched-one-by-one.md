@@ -1,6 +1,6 @@
-# Cold ranges are searched one by one
+# Cold ranges were searched one by one
 
-It is open. Nothing is lost, and no answer is wrong.
+**Found by** the simulator. Nothing was lost, and no answer was wrong.
 
 **What happened.** Seed 9302281 on 66eafd35 fails with "no answer after the restore". The drill's search of the whole world, 99 items in 37 ranges, sent 37 requests in 1.08 s and then outlasted the notes.
 The seed has `memory.mb=1`, `range.max-items=7` and `notes.retention-ms=1195`. The docs allow the failure from 85% of the retention, which is 1.02 s.
@@ -13,14 +13,10 @@ The client then gives all the rest to one server, if one holds it all. So every 
 
 **It is older.** The seed passes on c25424ec only because both searches within the barrier fail in this way there, so nothing is restored.
 
-**Options.**
+**Fix.** A search that stops for the disk also holds the ranges that it would come to next, up to its allowance of bytes or 32 ranges, and has them read together (`LeasedGround.holdAhead`). A nearest search is unchanged.
 
-| Option | Against it |
-|---|---|
-| The server reads ahead into the next ranges, up to its allowance | It must lock ranges that the search has not reached, and what it reads may be evicted before use. Not built. |
-| After a cold reply the client asks for several spans at once, as for pages | It gains a factor of four at most, and takes more of the memory that is short. Not built. |
-| The drill exports, or searches in halves, after a failure that the docs allow | The seed passes with the export, but the check demands less and the search is as slow. |
+**Not taken.** The client could ask for several spans at once, which gains a factor of four at most.
 
-The first is the one to measure. It changes every cold search, so it was not added just before a release. The drill is unchanged, and the seed still fails.
+**Cost.** A cold search takes more read locks while it plans. It reads no more bytes in a round than it was allowed before.
 
-**Test.** `ColdRangesScenarioTest`, as a known issue. With 300 items, reads of 20 ms and a retention of 1 s, the search takes 50 ms of simulated time in memory, and fails after 900 ms on cold ground. A cold export takes 400 ms. These times are in steps of 50 ms.
+**Test.** `ColdRangesScenarioTest`. With 300 items, reads of 20 ms and a retention of 1 s, the search used to fail after 900 ms.

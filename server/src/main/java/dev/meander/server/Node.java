@@ -152,7 +152,7 @@ public final class Node {
         this.writes = new WriteService(shared, replicas, steps, homeReads);
         this.inserts = new InsertService(shared, replicas, writes);
         this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.clusterTime());
-        this.drops = new DropService(shared, replicas, writes::logDone);
+        this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
         this.relay = new Relay(shared, network);
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());

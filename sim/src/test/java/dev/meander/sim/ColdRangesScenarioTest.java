@@ -8,7 +8,6 @@ import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
-import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -37,7 +36,7 @@ class ColdRangesScenarioTest {
         stage.world.runFor(10 * SECONDS);
 
         findsAll(Question.export(List.of()));
-        KnownIssue.shows("keeps its notes of moves", () -> findsAll(search));
+        findsAll(search);
     }
 
     private void findsAll(Question question) {

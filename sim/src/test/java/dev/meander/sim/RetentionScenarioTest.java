@@ -4,6 +4,7 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Wire;
@@ -42,6 +43,20 @@ class RetentionScenarioTest {
 
         assertThat(retentions()).containsOnly(30_000);
         stage.finish();
+    }
+
+    @Test
+    void notesAreForgottenThoughNoLeaderLastsForTheRetention() {
+        stage.populate(20);
+        stage.world.runFor(10 * SECONDS);
+        DropScenarios.withoutPlanner(stage);
+        stage.populate(20);
+
+        for (int turn = 0; turn < 40; turn++) {
+            stage.lead(Key.FIRST, stage.cluster.machines.get(turn % 3));
+        }
+
+        assertThat(stage.cluster.total("notes_forgotten")).isPositive();
     }
 
     @Test

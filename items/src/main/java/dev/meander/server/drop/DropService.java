@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the drops of the layers whose keys this server's homes lead, and sees that none of its homes stays closed. */
@@ -40,6 +41,7 @@ public final class DropService {
 
     private final Services services;
     private final Replicas replicas;
+    private final Predicate<Key> hasOvertakenChange;
     private final DropSteps steps;
     private final OwnerCalls calls;
     private final Version2Drops version2;
@@ -56,8 +58,12 @@ public final class DropService {
     private long remindedNanos;
     private int reminders;
 
-    /** {@code logDone} has the home of that id log its finished changes now. */
-    public DropService(Services services, Replicas replicas, LongConsumer logDone) {
+    /**
+     * @param logDone has the home of that id log its finished changes now
+     * @param hasOvertakenChange whether drops keep overtaking a change in the home of that key
+     */
+    public DropService(Services services, Replicas replicas, LongConsumer logDone, Predicate<Key> hasOvertakenChange) {
+        this.hasOvertakenChange = hasOvertakenChange;
         this.services = services;
         this.replicas = replicas;
         this.steps = new DropSteps(services, replicas, logDone);
@@ -69,7 +75,11 @@ public final class DropService {
     /** For a drop, or a step of one. */
     public void handle(Message request, Consumer<Message.Builder> reply) {
         if (request.hasDropStep()) {
-            steps.handle(request.getDropStep(), reply);
+            if (mustYield(request.getDropStep())) {
+                reply.accept(Wire.failed(Failure.Code.OVERLOADED, "writes that earlier drops have held up go first"));
+            } else {
+                steps.handle(request.getDropStep(), reply);
+            }
             return;
         }
         String layer = request.getDrop().getLayer();
@@ -89,6 +99,14 @@ public final class DropService {
                 new Call(new LayerHome(services, replicas.rollback, replica, leader, layer), request.getDrop(), reply);
         // A deposed leader could give a stamp that a drop which has ended is above.
         leader.confirm(() -> services.loop().execute(call::serve), () -> call.fail(replica.notLeader()));
+    }
+
+    /** A drop that has no cut yet can wait, and then the floors stop rising. */
+    private boolean mustYield(DropStepRequest request) {
+        DropStep step = request.getStep();
+        boolean beforeCut =
+                step.getKind() == DropStep.Kind.CLOSE || (step.getKind() == DropStep.Kind.ASK && step.getRun() == 0);
+        return beforeCut && hasOvertakenChange.test(Wire.key(request.getKey()));
     }
 
     public void tick(long nowNanos) {

@@ -23,6 +23,8 @@
  *   <li><b>A drop ends without its client.</b> Whoever leads the own home carries on with it.
  *   <li><b>No layer stays closed.</b> A late step may close a home again. So each home that is closed asks the own home,
  *       and clears by itself if that does not have the drop under way.
+ *   <li><b>Drops starve no write.</b> A floor refuses the steps of all layers, which then get newer versions. While a home
+ *       has a change that was refused twice, it lets no drop ask or close.
  *   <li><b>A late request deletes nothing more.</b> A drop gets a stamp before it starts. It never begins once a drop of
  *       the layer with as high a stamp has: that one chooses its cut after this one was asked for, and so does its work.
  *       Nor does it begin if it is older than the own home remembers.

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LeasedGround implements Ground {
     private static final List<Span> EVERYWHERE = List.of(Span.GROUND);
     private static final int MAX_HINTS = 64;
+    /** Each takes a read of its own. */
+    private static final int MAX_RANGES_AHEAD = 32;
 
     /** Of pages and the gaps between them, which bounds how long a search holds its locks. */
     private static final int MAX_PIECES = 4096;
@@ -89,12 +91,32 @@ final class LeasedGround implements Ground {
     /** Asks for about so many bytes of what the search lacked. */
     void wantAbsent(boolean nearestFirst, long bytes) {
         Stop at = requireNonNull(stop);
+        if (!nearestFirst) {
+            holdAhead(at, bytes);
+        }
         ColdPlan plan = plan(at.wanted, nearestFirst);
         for (Replica replica : ranges.held()) {
             asked.forEach(span -> plan.offer((GroundState) replica.state(), span.intersect(replica.span())));
         }
         for (Span keys : plan.choose(at.absent, bytes)) {
             replicas.overlapping(keys).forEach(replica -> ranges.want(replica, keys));
+        }
+    }
+
+    /** Holds the ranges that the search would come to within so many bytes, so that small ones are read together. */
+    private void holdAhead(Stop at, long bytes) {
+        long left = bytes;
+        int mostRanges = ranges.held().size() + MAX_RANGES_AHEAD;
+        for (Span covered : at.wanted.covering()) {
+            Key from = Key.max(covered.start(), at.absent.start());
+            while (from.isBefore(covered.end()) && left > 0 && ranges.held().size() < mostRanges) {
+                Part part = firstLeased(from, covered.end());
+                if (part == null) {
+                    break;
+                }
+                left -= replicas.guide().bytesIn(part.span().intersect(covered));
+                from = part.span().end();
+            }
         }
     }
 

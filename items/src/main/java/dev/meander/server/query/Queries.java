@@ -36,6 +36,8 @@ public final class Queries {
     /** What to run when any lease has been renewed. */
     private final Set<Runnable> sleepers = new LinkedHashSet<>();
 
+    /** One object, so that a lease has one waiter for all searches. */
+    private final Runnable wakeAll = this::wakeAll;
     /** What to run when all the rows of a range have been read. */
     private final Map<Replica, List<Runnable>> awaitingLoad = new LinkedHashMap<>();
 
@@ -146,7 +148,7 @@ public final class Queries {
     private void prepare(List<Replica> ranges, long afterNanos, Runnable wake) {
         boolean ready = true;
         for (Replica replica : ranges) {
-            ready &= replica.ensureLeaseAfter(afterNanos, this::wakeAll);
+            ready &= replica.ensureLeaseAfter(afterNanos, wakeAll);
         }
         if (ready) {
             wake.run();

@@ -15,6 +15,7 @@ import dev.meander.wire.ScanReply;
 import dev.meander.wire.ScanRequest;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +34,7 @@ final class ScanPage implements Disk.RowReader {
     private final Set<String> layers;
     private final Filter where;
     private final RowPage page;
+    private final BooleanSupplier answered;
     private long unreadBytes;
     private long rowsLeft;
 
@@ -47,8 +49,9 @@ final class ScanPage implements Disk.RowReader {
     private Key lastKey;
     private byte[] lastName;
 
-    /** The span starts where the request's does. */
-    ScanPage(ScanRequest request, Span span, RandomGenerator random) {
+    /** The span starts where the request's does. Once that has been answered, nobody wants the page and its read ends. */
+    ScanPage(ScanRequest request, Span span, RandomGenerator random, BooleanSupplier answered) {
+        this.answered = answered;
         int bytes = Math.clamp(Integer.toUnsignedLong(request.getPageBytes()), 1, MAX_BYTES);
         this.span = span;
         this.after = request.getAfter().toByteArray();
@@ -98,7 +101,7 @@ final class ScanPage implements Disk.RowReader {
 
     @Override
     public boolean isFull() {
-        return page.isFull() || unreadBytes <= 0 || rowsLeft == 0;
+        return page.isFull() || unreadBytes <= 0 || rowsLeft == 0 || answered.getAsBoolean();
     }
 
     ScanReply.Builder reply() {

@@ -13,6 +13,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.ScanRequest;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -58,7 +59,8 @@ public final class ScanService {
                     Wire.failed(Failure.Code.OVERLOADED, "the server is reading " + MAX_SCANS + " pages for exports"));
         } else {
             scans++;
-            Consumer<Message.Builder> once = once(answer -> {
+            AtomicBoolean answered = new AtomicBoolean();
+            Consumer<Message.Builder> once = once(answered, answer -> {
                 scans--;
                 reply.accept(answer);
             });
@@ -67,7 +69,7 @@ public final class ScanService {
                     .schedule(
                             PATIENCE_NANOS,
                             () -> once.accept(Message.newBuilder().setFailure(late)));
-            begin(request, arrivedNanos, true, late, once);
+            begin(request, arrivedNanos, true, late, answered::get, once);
         }
     }
 
@@ -76,6 +78,7 @@ public final class ScanService {
             long arrivedNanos,
             boolean mayWait,
             Failure.Builder late,
+            BooleanSupplier answered,
             Consumer<Message.Builder> reply) {
         Span asked = Wire.span(request.getSpan());
         Runnable refuse = () -> reply.accept(Message.newBuilder().setFailure(replicas.notHere(asked.start())));
@@ -90,7 +93,7 @@ public final class ScanService {
         // One round trip for each range is little to an export, and spares it the witnesses.
         if (first && replica.leaseAskedNanos() <= arrivedNanos) {
             if (mayWait) {
-                awaitLease(replica, arrivedNanos, () -> begin(request, arrivedNanos, false, late, reply));
+                awaitLease(replica, arrivedNanos, () -> begin(request, arrivedNanos, false, late, answered, reply));
             } else {
                 refuse.run();
             }
@@ -108,7 +111,7 @@ public final class ScanService {
                         replica,
                         index,
                         span,
-                        new ScanPage(request, span, services.loop().random()),
+                        new ScanPage(request, span, services.loop().random(), answered),
                         page -> {
                             services.counters().count(SCANS);
                             reply.accept(services.clusterTime()
@@ -123,15 +126,14 @@ public final class ScanService {
     }
 
     private void awaitLease(Replica replica, long arrivedNanos, Runnable then) {
-        Consumer<Runnable> resume = once(services.loop()::execute);
+        Consumer<Runnable> resume = once(new AtomicBoolean(), services.loop()::execute);
         var _ = replica.ensureLeaseAfter(arrivedNanos, () -> resume.accept(then));
         services.loop().schedule(RENEWAL_NANOS, () -> resume.accept(then));
     }
 
-    private static <T> Consumer<T> once(Consumer<T> action) {
-        AtomicBoolean due = new AtomicBoolean(true);
+    private static <T> Consumer<T> once(AtomicBoolean done, Consumer<T> action) {
         return argument -> {
-            if (due.getAndSet(false)) {
+            if (!done.getAndSet(true)) {
                 action.accept(argument);
             }
         };

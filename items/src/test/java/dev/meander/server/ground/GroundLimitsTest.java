@@ -47,13 +47,6 @@ class GroundLimitsTest {
         move(1);
     }
 
-    /** Each such refusal starts the move again, so frequent drops can starve it. */
-    @Test
-    void aDropDoesNotTurnAwayAnotherLayersMove() {
-        ground.apply(ERASE, new Changes());
-        KnownIssue.shows("BELOW_FLOOR", () -> assertThat(move(2)).isEqualTo(StepReply.Result.DONE));
-    }
-
     /** A drop whose own home changes its leader repeats all erasures, while its layer stays closed. */
     @Test
     void aRepeatedErasureDoesNotLoadTheRangeAgain() {

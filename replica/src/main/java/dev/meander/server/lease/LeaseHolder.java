@@ -1,5 +1,6 @@
 package dev.meander.server.lease;
 
+import com.google.common.collect.Maps;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Rate;
@@ -10,6 +11,9 @@ import dev.meander.wire.Grant;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +68,8 @@ public final class LeaseHolder {
     private boolean askDue;
     private boolean reportedWork;
 
-    /** Requests wait for a lease that is asked for after this moment, and for {@link #onRenewed} to say that it has come. */
-    private long awaitedNanos;
-
-    private @Nullable Runnable onRenewed;
+    /** Each task waits for a lease that is asked for after its moment. */
+    private final Map<Runnable, Long> waiters = new LinkedHashMap<>();
 
     public LeaseHolder(
             Member replica,
@@ -149,11 +151,10 @@ public final class LeaseHolder {
 
     /**
      * Runs the task once it holds a lease that was asked for after the given moment. Returns whether it must ask, which
-     * it does at the next {@link #progressed}, since no such ask is on its way.
+     * it does at the next {@link #progressed}, since no such ask is on its way. A task that already waits runs once, for the earlier moment.
      */
     public boolean renewAfter(long arrivedNanos, Runnable renewed) {
-        awaitedNanos = onRenewed == null ? arrivedNanos : Math.min(awaitedNanos, arrivedNanos);
-        onRenewed = renewed;
+        waiters.merge(renewed, arrivedNanos, Math::min);
         askDue |= askedNanos <= arrivedNanos || clock.getAsLong() - askedNanos >= intervals.tickNanos();
         return askDue;
     }
@@ -197,10 +198,12 @@ public final class LeaseHolder {
     }
 
     private void announceIfRenewed() {
-        Runnable renewed = onRenewed;
-        if (renewed != null && lease.endNanos - replica.leaseNanos() > awaitedNanos) {
-            onRenewed = null;
-            renewed.run();
+        if (!waiters.isEmpty()) {
+            long asked = lease.endNanos - replica.leaseNanos();
+            List<Runnable> due = List.copyOf(
+                    Maps.filterValues(waiters, moment -> moment < asked).keySet());
+            due.forEach(waiters::remove);
+            due.forEach(Runnable::run);
         }
     }
 

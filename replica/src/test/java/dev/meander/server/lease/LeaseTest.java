@@ -56,6 +56,17 @@ class LeaseTest {
     }
 
     @Test
+    void eachWaiterIsWokenByTheFirstLeaseThatIsNewEnoughForIt() {
+        List<String> woken = new ArrayList<>();
+        var _ = follower.holder.renewAfter(nowNanos, () -> woken.add("first"));
+        var _ = follower.holder.renewAfter(nowNanos + follower.leaseNanos(), () -> woken.add("second"));
+        run(LEASE_TICKS / 2);
+        assertThat(woken).containsExactly("first");
+        run(2 * LEASE_TICKS);
+        assertThat(woken).containsExactly("first", "second");
+    }
+
+    @Test
     void anEntryIsCompleteAsSoonAsAllHaveAppliedIt() {
         long index = write(leader);
         exchange();
@@ -181,7 +192,7 @@ class LeaseTest {
 
         exchange();
 
-        assertThat(renewals).hasValue(1);
+        assertThat(renewals).hasValue(2);
         assertThat(holder.endNanos()).isGreaterThan(arrivedNanos + leader.leaseNanos());
         assertThat(sent.stream().mapToInt(PeerBatch::getGrantsCount).sum()).isEqualTo(1);
     }

@@ -23,6 +23,7 @@ import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ final class HomeLeader {
 
     /** Oldest first. */
     private final Map<ItemName, ItemWrite> itemWrites = new LinkedHashMap<>();
+
+    /** Those whose change has met a floor again under its new version, until it is done. */
+    final Set<ItemWrite> overtaken = new HashSet<>();
 
     /** Those that have been proposed. */
     private final List<BulkInsert> inserts = new ArrayList<>(0);

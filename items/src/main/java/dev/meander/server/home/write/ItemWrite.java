@@ -72,6 +72,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private boolean proposed;
     private boolean existed;
     private boolean departing;
+    private boolean metFloor;
 
     /** The question to the ground that the write waits for, if any. */
     private @Nullable Inspection inspection;
@@ -112,6 +113,7 @@ final class ItemWrite implements GroundCaller.Sender {
         proposed = false;
         pending = null;
         departing = false;
+        metFloor = false;
         unmet = false;
         objection = null;
         waitingNanos = home.services.loop().nanos();
@@ -317,10 +319,17 @@ final class ItemWrite implements GroundCaller.Sender {
             case BELOW_FLOOR -> {
                 home.services.counters().count(FLOOR_REFUSALS);
                 home.services.clock().observe(floor + 1);
+                if (metFloor) {
+                    home.overtaken.add(this);
+                }
+                metFloor = true;
                 home.log.renumber(this);
             }
             case DONE -> {
                 current.arrived = true;
+                if (metFloor) {
+                    home.overtaken.remove(this);
+                }
                 passed(ServerStage.HOME_STEPS);
                 home.log.done(place());
                 WriteResult saved = current.result(existed);

@@ -3,6 +3,7 @@ package dev.meander.server.home.write;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
@@ -132,6 +133,13 @@ public final class WriteService {
         if (leader != null) {
             leader.log.flushSoon();
         }
+    }
+
+    /** Whether the home of this key is led here, and has a change that rising floors keep overtaking. */
+    public boolean hasOvertakenChange(Key key) {
+        Replica home = replicas.owning(key);
+        HomeLeader leader = home == null ? null : leaders.get(home.id());
+        return leader != null && leader.isCurrent() && !leader.overtaken.isEmpty();
     }
 
     /** See {@link ExpiryClock#exportMillis}. */
