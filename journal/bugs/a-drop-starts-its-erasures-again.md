@@ -1,4 +1,4 @@
-# A dropped layer stays closed while its own home keeps changing its leader (open)
+# A dropped layer stayed closed while its own home kept changing its leader
 
 **Found by** the simulator, and on real processes by a model testing data beyond memory.
 
@@ -6,6 +6,11 @@
 
 **Cause.** A new leader repeats all erasures, and a repeated one loads its whole range again.
 
-**No fix was tried.** Either the own home logs how far the erasures have come, or a range answers a repeat from its list of erased drops. That list would have to hold for all its keys after a merge.
+**Fix.** Every 100 ms, the layer's own home logs the drop's present step, the keys that have taken it, and their counts. A new leader, or the part that owns the layer after a split, goes on from there.
+A recovery clears that record, since it may have set back ranges that had taken the step. The simulator no longer excuses writes that are refused beside a long drop.
 
-**Test.** `GroundLimitsTest.aRepeatedErasureDoesNotLoadTheRangeAgain`, which is expected to fail. It shows the cause, not the stall.
+**Not taken.** A range could answer a repeat from its list of erased drops. Each new leader would still ask every range again.
+
+**Cost.** A new kind of entry, from cluster version 4. A drop that ends within 100 ms logs none. A drop still loads each cold range once, so the 401 ranges keep the layer closed for 11 s.
+
+**Test.** `DropProgressScenarioTest.aDropEndsThoughItsOwnHomeKeepsChanging`, with changes of leader and with splits. It shows the stall, and replaces a test of the option that was not taken.

@@ -5,14 +5,19 @@ import static dev.meander.wire.DropStep.Kind.CLEAR;
 import static dev.meander.wire.DropStep.Kind.CLOSE;
 import static dev.meander.wire.DropStep.Kind.CUT;
 import static dev.meander.wire.DropStep.Kind.ERASE;
+import static dev.meander.wire.DropStep.Kind.PROGRESS;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Cut;
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Drop;
+import dev.meander.wire.DropProgress;
 import dev.meander.wire.DropReply;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStepReply;
@@ -23,14 +28,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Takes one drop through its steps, each over all ranges of a kind before the next. It saves nothing: a successor goes on
- * from what the layer's own home has logged.
+ * Takes one drop through its steps, each over all ranges of a kind before the next. It has the layer's own home log how far
+ * it is, and a successor goes on from there.
  */
 final class DropRun {
     /** A caller that still waits asks again well within this time. */
     private static final long FORSAKEN_NANOS = 2_000_000_000L;
 
     private static final long POLL_NANOS = 20_000_000;
+    /** Well within the shortest term that rebalancing leaves a leader. */
+    private static final long SAVE_NANOS = 100_000_000;
 
     private final Services services;
     private final LayerHome home;
@@ -49,11 +56,18 @@ final class DropRun {
 
     private long deleted;
 
+    /** The step of the present round, and the keys that have taken it. */
+    private DropStep.Kind present = ASK;
+
+    private SpanSet takenBy = new SpanSet();
+    private long savedSteps;
+
     private DropRun(OwnerCalls calls, LayerHome home) {
         this.services = home.services();
         this.home = home;
         this.ownKeys = home.replica().span();
         this.rounds = new Rounds(calls, home, this::hasEnded);
+        rounds.after(SAVE_NANOS, this::saveProgress);
     }
 
     static DropRun begin(OwnerCalls calls, LayerHome home, Drop drop) {
@@ -66,7 +80,14 @@ final class DropRun {
     static DropRun resume(OwnerCalls calls, LayerHome home, Cut own) {
         DropRun run = new DropRun(calls, home);
         run.own = own;
-        run.rounds.after(0, own.getVersion() == 0 ? run::close : run::cut);
+        run.highest = own.getProgress().getHighest();
+        run.deleted = own.getProgress().getDeleted();
+        Runnable next = switch (own.getProgress().getStep()) {
+            case ERASE -> run::erase;
+            case CLEAR -> run::clear;
+            default -> own.getVersion() == 0 ? run::close : run::cut;
+        };
+        run.rounds.after(0, next);
         return run;
     }
 
@@ -133,7 +154,11 @@ final class DropRun {
     }
 
     private void cut() {
-        round(CUT, otherHomes(), _ -> {}, () -> round(ERASE, List.of(Span.GROUND), _ -> {}, this::clear));
+        round(CUT, otherHomes(), _ -> {}, this::erase);
+    }
+
+    private void erase() {
+        round(ERASE, List.of(Span.GROUND), _ -> {}, this::clear);
     }
 
     private void clear() {
@@ -168,11 +193,42 @@ final class DropRun {
     private void round(DropStep.Kind kind, List<Span> spans, Consumer<DropStepReply> taken, Runnable then) {
         DropStep step = step(kind).build();
         List<DiskProgress> disks = home.disks();
+        present = kind;
+        takenBy = new SpanSet(
+                own.getProgress().getStep() == kind
+                        ? Lists.transform(own.getProgress().getTakenList(), Wire::span)
+                        : List.of());
+        SpanSet rest = new SpanSet(spans);
+        takenBy.spans().forEach(rest::remove);
         rounds.run(
-                spans,
+                rest.spans(),
                 _ -> DropStepRequest.newBuilder().setStep(step).addAllDisks(disks),
-                (_, reply) -> taken.accept(reply),
+                (_, reply) -> {
+                    takenBy.add(Wire.span(reply.getSpan()));
+                    taken.accept(reply);
+                },
                 then);
+    }
+
+    private void saveProgress() {
+        Runnable again = () -> rounds.after(SAVE_NANOS, this::saveProgress);
+        long steps = rounds.steps;
+        if (present == ASK || steps == savedSteps || services.version().current() < Protocol.SINCE_0_6) {
+            again.run();
+            return;
+        }
+        DropProgress.Builder progress = DropProgress.newBuilder()
+                .setStep(present)
+                .addAllTaken(Lists.transform(takenBy.spans(), Wire::of))
+                .setHighest(highest)
+                .setDeleted(deleted);
+        home.log(
+                step(PROGRESS).setOwnHome(Wire.of(ownKeys)).setProgress(progress),
+                _ -> {
+                    savedSteps = steps;
+                    again.run();
+                },
+                _ -> again.run());
     }
 
     /** The run stops if the own home has not taken the step: it has split, or refused the drop, or called it off. */

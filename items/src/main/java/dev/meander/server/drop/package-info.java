@@ -20,7 +20,8 @@
  * last, and has one drop of a layer under way at a time. Its log thus says how far the drop is, and all else follows.
  *
  * <ul>
- *   <li><b>A drop ends without its client.</b> Whoever leads the own home carries on with it.
+ *   <li><b>A drop ends without its client.</b> Whoever leads the own home carries on with it. A long drop logs
+ *       there which keys have taken its present step, so that changes of leader do not keep its layer closed.
  *   <li><b>No layer stays closed.</b> A late step may close a home again. So each home that is closed asks the own home,
  *       and clears by itself if that does not have the drop under way.
  *   <li><b>Drops starve no write.</b> A floor refuses the steps of all layers, which then get newer versions. While a home

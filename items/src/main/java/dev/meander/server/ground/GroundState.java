@@ -18,6 +18,7 @@ import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
+import dev.meander.server.range.state.Retention;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -51,6 +52,7 @@ public final class GroundState implements RangeState {
     private final Departures departures;
     private final SharedLock rowLock = new SharedLock();
     private final NewItemFilter newItems = new NewItemFilter();
+    private final Retention.Samples retentionSamples = new Retention.Samples();
     private Span span;
     private final Pages pages;
     private final PageReads pageReads;
@@ -799,6 +801,11 @@ public final class GroundState implements RangeState {
         return resident()
                 ? index().quantiles(parts)
                 : requireNonNull(splitSampler).quantiles(parts);
+    }
+
+    @Override
+    public Retention.Samples retentionSamples() {
+        return retentionSamples;
     }
 
     @Override

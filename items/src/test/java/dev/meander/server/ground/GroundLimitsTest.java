@@ -11,13 +11,9 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.storage.Changes;
 import dev.meander.testkit.FreshJvm;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
-import dev.meander.wire.Drop;
-import dev.meander.wire.DropStep;
 import dev.meander.wire.RangeMeta;
-import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,18 +22,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Entries that cost a ground range, or its other layers, more than they should. */
+/** A ground range with as many notes as a server may have. */
 class GroundLimitsTest {
     private static final long MANY_NOTE_BYTES = 72 << 20;
     private static final ItemName BIKE =
             ItemName.of("bikes".getBytes(UTF_8), "b".repeat(500).getBytes(UTF_8));
-    private static final Command ERASE = Command.newBuilder()
-            .setDrop(DropStep.newBuilder()
-                    .setKind(DropStep.Kind.ERASE)
-                    .setDrop(Drop.newBuilder().setLayer("empty").setCloses(true))
-                    .setRun(1)
-                    .setVersion(10))
-            .build();
 
     private final GroundState ground =
             new GroundState(Span.GROUND, RangeMeta.getDefaultInstance(), new Counters(), new Departures(0));
@@ -45,16 +34,6 @@ class GroundLimitsTest {
     GroundLimitsTest() {
         ground.loader().install();
         move(1);
-    }
-
-    /** A drop whose own home changes its leader repeats all erasures, while its layer stays closed. */
-    @Test
-    void aRepeatedErasureDoesNotLoadTheRangeAgain() {
-        ground.apply(ERASE, new Changes());
-        ground.evict();
-        KnownIssue.shows(
-                "the whole range is wanted",
-                () -> assertThat(ground.prepare(ERASE, new ColdRange(ground))).isTrue());
     }
 
     /** A server's notes may take over half of its heap. */
@@ -127,7 +106,7 @@ class GroundLimitsTest {
     }
 
     /** To and fro. */
-    private StepReply.Result move(long version) {
+    private void move(long version) {
         double lon = version % 2 == 0 ? 100 : 10;
         Change.Builder step = Change.newBuilder()
                 .setName(BIKE.toWire())
@@ -139,6 +118,6 @@ class GroundLimitsTest {
         Command command = Command.newBuilder()
                 .setSteps(StepRequest.newBuilder().addSteps(step))
                 .build();
-        return ((StepReply.Builder) ground.apply(command, new Changes())).getResults(0);
+        ground.apply(command, new Changes());
     }
 }

@@ -59,11 +59,6 @@ public final class History {
         change.end = now;
     }
 
-    /** For a write that has just failed. */
-    public BesideDrop besideDrop(Change write) {
-        return new BesideDrop(write, Objects.requireNonNull(items.get(write.name)));
-    }
-
     /** For a run with feeds, which owe a put only if it is not folded. */
     public void unfoldMostWrites() {
         unfolding = true;

@@ -302,11 +302,7 @@ public final class SimClient {
         if (error == null || kind == Change.Outcome.CONFLICT || excused) {
             return;
         }
-        if (history.besideDrop(change).allows(error.code(), String.valueOf(error))) {
-            world.count("write.refused-beside-drop");
-        } else {
-            failed(error);
-        }
+        failed(error);
     }
 
     /** Of the documented 85% of the retention, clocks that differ take a tenth, and one slow reply can take a third. */

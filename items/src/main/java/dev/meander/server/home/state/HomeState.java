@@ -14,6 +14,7 @@ import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
+import dev.meander.server.range.state.Retention;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -84,6 +85,7 @@ public final class HomeState implements RangeState {
         }
     }
 
+    private final Retention.Samples retentionSamples = new Retention.Samples();
     private Span span;
     private final HomeRows rows;
     private @Nullable LayerCounts counts;
@@ -362,6 +364,8 @@ public final class HomeState implements RangeState {
         }
         if (step.getKind() == DropStep.Kind.CLEAR) {
             clear(step, changes);
+        } else if (step.getKind() == DropStep.Kind.PROGRESS) {
+            cuts.noteProgress(step);
         } else if (step.getRun() == 0) {
             highestVersion = cuts.version2.take(step, highestVersion, forgotten, fence);
         } else if (cuts.take(step, span, forgotten)) {
@@ -396,6 +400,7 @@ public final class HomeState implements RangeState {
         }
         cuts.put(cut.toBuilder()
                 .setCleared(nextVersion(0))
+                .clearProgress()
                 .setDeleted(cut.getDeleted() + clearing.items + step.getDeleted())
                 .setTracked(step.getTracked())
                 .build());
@@ -562,7 +567,7 @@ public final class HomeState implements RangeState {
         if (old.exists() && old.cell() != row.cell()) {
             change.setOrigin(old.cell());
         }
-        Pending logged = new Pending(name, change.build());
+        Pending logged = new Pending(name, PendingChanges.detached(change));
         pending.add(logged);
         store(name, old, row, changes);
         return new Decision(null, logged, existed, false);
@@ -796,6 +801,11 @@ public final class HomeState implements RangeState {
         return IntStream.range(1, parts)
                 .mapToObj(i -> new Key(span.start().cell() + i * width, 0))
                 .toList();
+    }
+
+    @Override
+    public Retention.Samples retentionSamples() {
+        return retentionSamples;
     }
 
     @Override

@@ -158,8 +158,21 @@ public final class LayerCuts {
                 && drop.getStamp() >= forgotten;
     }
 
-    /** For a recovery: the drops that have no cut yet may have ended in history that is lost. */
+    void noteProgress(DropStep step) {
+        Cut cut = of(step.getDrop(), step.getRun());
+        if (cut != null && cut.getCleared() == 0) {
+            put(cut.toBuilder().setProgress(step.getProgress()).build());
+        }
+    }
+
+    /**
+     * For a recovery: the drops that have no cut yet may have ended in history that is lost. The others repeat their steps,
+     * which may be lost too.
+     */
     void callOffUncut() {
+        all().stream()
+                .filter(Cut::hasProgress)
+                .forEach(cut -> put(cut.toBuilder().clearProgress().build()));
         all().stream().filter(cut -> cut.getRun() != 0 && cut.getVersion() == 0).forEach(this::remove);
     }
 

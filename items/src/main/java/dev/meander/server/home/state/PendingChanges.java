@@ -1,5 +1,7 @@
 package dev.meander.server.home.state;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.server.home.state.HomeState.Pending;
@@ -36,6 +38,18 @@ final class PendingChanges {
     private long bytes;
     /** The row of a deleted item may be swept away while its change is pending, so these are also kept by name. */
     private final Map<ItemName, Pending> deletes = new HashMap<>();
+
+    /** A write's bytes are slices of its whole entry or request, which a change that stays pending must not keep. */
+    static Change detached(Change.Builder change) {
+        return change.setName(copy(change.getName()))
+                .setValue(copy(change.getValue()))
+                .setAttributes(copy(change.getAttributes()))
+                .build();
+    }
+
+    private static ByteString copy(ByteString slice) {
+        return slice.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(slice.toByteArray());
+    }
 
     /** Its version must be the highest yet. */
     void add(Pending pending) {

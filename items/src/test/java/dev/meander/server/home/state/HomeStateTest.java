@@ -3,6 +3,7 @@ package dev.meander.server.home.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.state.HomeState.Decision;
@@ -35,6 +36,17 @@ class HomeStateTest {
         assertThat(run(write(1, 100), 5)).isEqualTo(first);
         assertThat(home.table().get(BIKE).version()).isEqualTo(other.getVersion());
         assertThat(home.table().get(BIKE).cell()).isEqualTo(6);
+    }
+
+    @Test
+    void aPendingChangeSharesNoMemoryWithItsRequest() {
+        byte[] request = new byte[1 << 20];
+        Write.Builder write = write(1, 100).setValue(UnsafeByteOperations.unsafeWrap(request, 0, 1));
+        apply(HomeBatch.newBuilder().addWrites(write).addCells(5));
+
+        request[0] = 1;
+
+        assertThat(home.meta().getPending(0).getValue().toByteArray()).containsExactly(0);
     }
 
     @Test

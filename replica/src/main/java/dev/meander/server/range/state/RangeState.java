@@ -105,6 +105,11 @@ public interface RangeState {
 
     RangeMeta meta();
 
+    /** For a new leader. A state that keeps them forgets in time however often the leader changes. */
+    default Retention.Samples retentionSamples() {
+        return new Retention.Samples();
+    }
+
     /** Ground only. */
     default RangeHistory history() {
         throw new UnsupportedOperationException("only the ground has a history");

@@ -14,15 +14,25 @@ public final class Retention {
 
     private record Sample(long mark, long completeNanos) {}
 
+    /**
+     * What a replica has seen of one state in all its terms as leader. Their time stands still in between, so an outage does
+     * not count. A merge makes a new state, whose notes were numbered elsewhere.
+     */
+    public static final class Samples {
+        private final ArrayDeque<Sample> oldestFirst = new ArrayDeque<>();
+        private long ledNanos;
+    }
+
     private final Member replica;
     private final LongPredicate forget;
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private Samples samples;
     private RangeState state;
     /** The newest mark, and the index that must be complete before its time starts to count. */
     private long mark;
 
     private long markIndex;
     private long sampledNanos;
+    private long tickedNanos;
 
     /** For how long this leader keeps them, and since when it has. */
     private long keptNanos;
@@ -36,6 +46,7 @@ public final class Retention {
     public Retention(Member replica, RangeState state, LongPredicate forget) {
         this.replica = replica;
         this.state = state;
+        this.samples = state.retentionSamples();
         this.forget = forget;
     }
 
@@ -52,6 +63,8 @@ public final class Retention {
     @SuppressWarnings("ReferenceEquality")
     public // the very same state
     void tick(RangeState current, long nowNanos, long complete, long stallNanos, long wantedNanos) {
+        samples.ledNanos += this.wantedNanos == 0 ? 0 : nowNanos - tickedNanos;
+        tickedNanos = nowNanos;
         this.wantedNanos = wantedNanos;
         long keep = Math.max(wantedNanos, replica.retentionNanos());
         if (keep != keptNanos || state != current) {
@@ -59,14 +72,13 @@ public final class Retention {
             keptSinceNanos = nowNanos;
         }
         if (state != current) {
-            // A merge has brought in notes whose numbers were counted elsewhere.
             state = current;
-            samples.clear();
+            samples = current.retentionSamples();
             mark = 0;
             markIndex = 0;
         }
         if (markIndex != 0 && markIndex <= complete) {
-            samples.add(new Sample(mark, nowNanos));
+            samples.oldestFirst.add(new Sample(mark, samples.ledNanos));
             markIndex = 0;
         }
         if (markIndex == 0
@@ -76,9 +88,9 @@ public final class Retention {
             markIndex = replica.applied();
             sampledNanos = nowNanos;
         }
-        Sample oldest = samples.peek();
-        if (oldest != null && nowNanos - oldest.completeNanos >= keptNanos && forget.test(oldest.mark)) {
-            samples.remove();
+        Sample oldest = samples.oldestFirst.peek();
+        if (oldest != null && samples.ledNanos - oldest.completeNanos >= keptNanos && forget.test(oldest.mark)) {
+            samples.oldestFirst.remove();
         }
     }
 }
