@@ -8,8 +8,11 @@
 
 **Fix.** It starts with the rows that can be read, but for those that its log or its pending changes name. Its mark is 0, so it denies no item (`Rebuild`).
 
-**What is left.** The items whose own rows are in the block, or were being written, are still not named. Every server that answers must run 0.6.0.
+The items whose own rows were in the block, or were being written, were still not named. The log and the lagging copies now name those of lost ground (`HomeTraces`). The ones of which the comparison finds no trace are listed as unsure.
+Putting such rows into the home was rejected, since an uncommitted or outdated one could bring a deleted item back.
+
+**What is left.** A row that only the bad block had is on no disk. These names are not saved before the comparison, so a run that is interrupted between the founding and its end loses them. It takes cluster version 4.
 
 **Cost.** One more read of that copy.
 
-**Test.** `DoubtfulRowsScenarioTest.aHomeWithABadBlockNamesTheLostItemsOfItsOtherRows`.
+**Test.** `DoubtfulRowsScenarioTest.aHomeWithABadBlockNamesTheLostItemsOfItsOtherRows` and `soDoItsLogAndALaggingCopyOfTheBlock`.

@@ -77,6 +77,26 @@ class DoubtfulRowsScenarioTest {
         assertThat(served()).containsExactly("b1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoItsLogAndALaggingCopyOfTheBlock(boolean inTheLog) {
+        stage.put(bike(2), ROME);
+        stage.world.runFor(90 * SECONDS);
+        lagging.stop(true);
+        stage.put(bike(2), ROME);
+        stage.world.runFor(inTheLog ? 0 : 90 * SECONDS);
+        stopAll();
+        Key home = bike(2).stored().homeKey();
+        best.drive.damage(inTheLog ? Span.HOMES : Span.of(home));
+        loseReplicas(lagging, inTheLog ? Span.HOMES : Span.CONTROL);
+        List.of(best, lagging).forEach(machine -> loseReplicas(machine, Span.of(Stage.key(bike(2), ROME))));
+
+        Findings findings = recover();
+
+        assertThat(findings.unsure().first()).containsExactly(bike(2).stored());
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+    }
+
     @Test
     void anOldCopyLendsNoRowWhoseDeleteABadBlockOfItsHomeMayHide() {
         deleteAfterASnapshot();

@@ -263,6 +263,14 @@ public final class RecoveryService {
         // It can be erased at any time up to the end of the read.
         Consumer<Message.Builder> checked =
                 outcome -> reply.accept(isErased(copy) ? Message.newBuilder().setFailure(erased) : outcome);
+        if (borrow.getGroundCount() > 0) {
+            Consumer<String> failed = reason -> checked.accept(Wire.failed(Failure.Code.CONFLICT, reason));
+            open(copy, failed, (copySource, home) -> {
+                HomeTraces traces = new HomeTraces(borrow, span, home, new Tail(home, copySource::record));
+                copySource.read(home, traces, () -> answer(traces.page(), checked), failed);
+            });
+            return;
+        }
         Set<Long> versions = Set.copyOf(borrow.getVersionsList());
         rebuild(
                 copy,

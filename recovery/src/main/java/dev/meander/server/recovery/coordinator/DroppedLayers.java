@@ -73,6 +73,10 @@ final class DroppedLayers {
         return cuts.values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
+    boolean covers(ItemName name, long version) {
+        return version <= cuts.getOrDefault(name.layer(), 0L);
+    }
+
     boolean isUnderWay() {
         return underWay;
     }

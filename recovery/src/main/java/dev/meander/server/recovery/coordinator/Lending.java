@@ -6,12 +6,14 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.store.Remnants;
 import dev.meander.server.recovery.Loans;
@@ -21,6 +23,7 @@ import dev.meander.wire.Copy;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Place;
 import dev.meander.wire.RecoveryRequest;
+import dev.meander.wire.RecoveryRequest.Borrow;
 import dev.meander.wire.RecoveryRequest.Lend;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,7 +80,32 @@ final class Lending {
                 .iterator();
         return session.inTurn(ground, this::lend)
                 .thenCompose(_ -> settleSpares())
+                .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::listLeftOut))
                 .thenCompose(_ -> damageLists.save(Key.FIRST_HOME));
+    }
+
+    /** A home with a bad block starts without some rows. Its log and its lagging copies may still name their items. */
+    private CompletableFuture<Void> listLeftOut(Plan.Revival home) {
+        Copy best = home.copies().isEmpty() ? plan.damagedHome(home.span()).orElse(null) : null;
+        List<Span> ground = Mending.within(session.revived(), Span.GROUND);
+        if (best == null || ground.isEmpty() || session.version < Protocol.SINCE_0_6) {
+            return completedFuture(null);
+        }
+        return session.inTurn(
+                plan.damagedHomes().stream()
+                        .filter(copy -> Wire.span(copy.getRange()).overlaps(home.span()))
+                        .iterator(),
+                copy -> eachPage(
+                        Borrow.newBuilder()
+                                .setSource(copy)
+                                .addAllGround(Lists.transform(ground, Wire::of))
+                                .addAllBadBlocks(best.getDamagedList()),
+                        home.span(),
+                        items -> {
+                            items.forEach(item ->
+                                    report.untraced.merge(ItemName.of(item.getName()), item.getVersion(), Math::max));
+                            return completedFuture(null);
+                        }));
     }
 
     /** Once it has run: whether a range that is founded from this copy reads from others. */
@@ -272,19 +300,24 @@ final class Lending {
 
     private CompletableFuture<Void> eachPage(
             Copy source, Span span, List<Long> versions, Function<List<Change>, CompletableFuture<?>> take) {
+        return eachPage(Borrow.newBuilder().setSource(source).addAllVersions(versions), span, take);
+    }
+
+    private CompletableFuture<Void> eachPage(
+            Borrow.Builder asked, Span span, Function<List<Change>, CompletableFuture<?>> take) {
+        Copy source = asked.getSource();
         if (span.isEmpty()) {
             return completedFuture(null);
         }
         RecoveryRequest.Builder borrow = RecoveryRequest.newBuilder().setKey(Wire.of(span.start()));
-        borrow.getBorrowBuilder().setSource(source).setEnd(Wire.of(span.end())).addAllVersions(versions);
+        borrow.setBorrow(asked.setEnd(Wire.of(span.end())));
         // Nothing is left to save of a lagging copy that its server has erased since the survey.
         Predicate<Failure> harmless = failure -> failure.getCause().equals(RecoveryService.COPY_ERASED)
                 && plan.revivals().stream()
                         .noneMatch(revival -> revival.copies().indexOf(source) == 0);
         return session.ask(source.getNode(), borrow, harmless).thenCompose(page -> {
             Key next = page.hasNext() ? Wire.key(page.getNext()) : span.end();
-            return take.apply(page.getFoundList())
-                    .thenCompose(_ -> eachPage(source, new Span(next, span.end()), versions, take));
+            return take.apply(page.getFoundList()).thenCompose(_ -> eachPage(asked, new Span(next, span.end()), take));
         });
     }
 

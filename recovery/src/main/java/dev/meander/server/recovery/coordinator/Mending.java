@@ -91,7 +91,9 @@ final class Mending {
 
     /** @param finishOthers takes to the ground the pending changes of the homes that are not among these */
     private CompletableFuture<Void> finish(List<Span> homes, Supplier<CompletableFuture<Void>> finishOthers) {
-        return raiseMarks(homes)
+        return reconciler
+                .listUntraced(report)
+                .thenCompose(_ -> raiseMarks(homes))
                 .thenCompose(_ -> leasesOver)
                 .thenCompose(_ -> finishOthers.get())
                 .thenCompose(_ -> reconciler.finishPending(homes))

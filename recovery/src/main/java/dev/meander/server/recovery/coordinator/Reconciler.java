@@ -65,6 +65,7 @@ final class Reconciler {
     private final SpanSet revived;
     private final SpanSet behind;
     private final SpanSet badBlocks;
+    private final Map<ItemName, Long> untraced;
     private final long passBytes;
     private final Consumer<String> progress;
     private final long items;
@@ -87,6 +88,7 @@ final class Reconciler {
             SpanSet revived,
             SpanSet behind,
             SpanSet badBlocks,
+            Map<ItemName, Long> untraced,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -99,6 +101,7 @@ final class Reconciler {
         this.passBytes = passBytes;
         this.progress = progress;
         this.items = items;
+        this.untraced = untraced;
     }
 
     /** Of everything that has been read. */
@@ -166,6 +169,16 @@ final class Reconciler {
         List<Suspect> suspects = suspects(some, marks);
         return mend(new Span(Key.FIRST_HOME, Key.FIRST_HOME), suspects, report)
                 .thenApply(_ -> suspects.stream().anyMatch(suspect -> suspect.itemRepair.row() != null));
+    }
+
+    /** After mending: lists the items that only a damaged home knew of. */
+    CompletableFuture<Void> listUntraced(Report report) {
+        untraced.forEach((name, version) -> {
+            if (!drops.covers(name, version)) {
+                report.damageLists.add(name, ItemRepair.Harm.UNSURE);
+            }
+        });
+        return untraced.isEmpty() ? completedFuture(null) : report.damageLists.save(Key.FIRST_HOME);
     }
 
     /** After mending, which leaves alone the changes that homes can finish. They must be held. */
@@ -428,6 +441,7 @@ final class Reconciler {
                 key -> requireNonNull(marks.floorEntry(key)).getValue();
         List<Suspect> suspects = new ArrayList<>();
         some.forEach((name, all) -> {
+            untraced.remove(name);
             long mark = markAt.applyAsLong(name.homeKey());
             LeftOutChange leftOut = revived.contains(name.homeKey()) ? LeftOutChange.of(all, markAt, behind) : null;
             List<Evidence> evidence = leftOut == null ? all : leftOut.evidence();

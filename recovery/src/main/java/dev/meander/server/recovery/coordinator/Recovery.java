@@ -490,7 +490,14 @@ public final class Recovery {
         // Each item is counted at its home and on the ground.
         SpanSet behind = sawOldDisks ? new SpanSet(List.of(Span.ALL)) : session.revived();
         return new Reconciler(
-                session, session.revived(), behind, report.damageLists.badBlocks(), items / 2, passBytes, progress);
+                session,
+                session.revived(),
+                behind,
+                report.damageLists.badBlocks(),
+                report.untraced,
+                items / 2,
+                passBytes,
+                progress);
     }
 
     private CompletableFuture<Void> awaitServing(long beganNanos) {

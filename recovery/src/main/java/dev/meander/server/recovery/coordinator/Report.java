@@ -13,6 +13,7 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,9 @@ final class Report {
 
     /** Of the run's first plan. */
     String code = "";
+
+    /** Items of lost ground that a damaged home has left out, with their versions, until the comparison meets them. */
+    final Map<ItemName, Long> untraced = new LinkedHashMap<>();
 
     private final Session session;
     private final UnsureFile file;
