@@ -6,6 +6,10 @@
 
 **What was done.** `recover` says that all grants are gone. A gateway that outlives the restore sees the table's revision fall, and logs both lists. The steps of a restore end with a look at the grants.
 
+The operator is also told by `revoke`, by `status` during a barrier, and by the log of each server that starts within one.
+
+**No whole fix is possible.** Take two pasts, one with a revocation and a restore, and one with only a loss of power. Every disk and every restarted process is the same in both, and the token must work in the second.
+
 **What was rejected.** Ending all grants whenever all servers restart in a barrier would lock applications out after a loss of power. A gateway that revokes again by itself would mend only the cases in which it is not restarted too.
 
 **Test.** `RevocationScenarioTest.itOutlastsARestoreOfAllDisks`, which is expected to fail.

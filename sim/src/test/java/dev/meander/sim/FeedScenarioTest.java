@@ -223,6 +223,49 @@ class FeedScenarioTest {
         assertThat(follower.given().changes).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfItsSuccessorsAreDrainedOrWipedWhileTheyCopy(boolean wiped) {
+        Stage stage = new Stage(40, wiped ? 6 : 9, Map.of("history.mb", "64"));
+        List<Machine> old = stage.cluster.machines.subList(0, 3);
+        List<Machine> next = stage.cluster.machines.subList(3, 6);
+        stage.place(IN_PARIS, old);
+        Follower follower = followASlowCopy(stage);
+        stage.place(IN_PARIS, next);
+        old.forEach(stage::isDrained);
+        stage.world.runFor(20 * SECONDS);
+
+        for (Machine machine : next) {
+            if (wiped) {
+                replaceDisk(stage, machine);
+            } else {
+                stage.isDrained(machine);
+            }
+        }
+        old.forEach(stage::drainAndStop);
+
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(400);
+    }
+
+    @Test
+    void aNewDiskIsCatchingUpUntilItHasTheHistory() {
+        Stage stage = new Stage(41, 3, Map.of("history.mb", "64"));
+        followASlowCopy(stage);
+        Machine machine = stage.cluster.machines.getLast();
+
+        replaceDisk(stage, machine);
+        for (int second = 0;
+                stage.await(stage.client.client.status()).getNodesList().stream()
+                        .anyMatch(node -> node.getCatchingUp());
+                second++) {
+            assertThat(second).isLessThan(400);
+            stage.world.runFor(SECONDS);
+        }
+
+        assertThat(machine.node().historyUse().bytes()).isGreaterThan(400 * 60_000);
+    }
+
     @Test
     void alsoUnderAControlLeaderThatHasHeardNeitherEnd() {
         Stage stage = new Stage(34, 15, Map.of("repair.after-ms", "3600000"));
@@ -517,6 +560,17 @@ class FeedScenarioTest {
         stage.rest();
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void theCallThatStartsTheRecordingWaitsForNoTick(int phase) {
+        Stage stage = twoCities(36 + phase, 6, NO_MERGES);
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 5 * MILLIS);
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(100)));
+        stage.world.runFor(10 * SECONDS + phase * 130L * MILLIS);
+
+        assertThat(stage.await(hasty.client.changes(BIKES)).cursor()).isNotEmpty();
     }
 
     @Test
@@ -866,6 +920,24 @@ class FeedScenarioTest {
         if (Barriers.isInForce(stage.cluster.rangeOf(IN_PARIS))) {
             new BarrierCommands(stage.cluster).end(0);
         }
+    }
+
+    /** Its 400 changes take minutes to copy. */
+    private static Follower followASlowCopy(Stage stage) {
+        Follower follower = follow(stage, false);
+        for (int i = 0; i < 400; i++) {
+            stage.save(new Edit(bike(0), PARIS, 60_000, Change.Condition.NONE));
+        }
+        stage.cluster.machines.forEach(machine -> stage.cluster.network.lag(machine.computer, 20 * MILLIS));
+        return follower;
+    }
+
+    private static void replaceDisk(Stage stage, Machine machine) {
+        machine.stop(true);
+        machine.wipe();
+        machine.start();
+        stage.world.runFor(10 * SECONDS);
+        stage.cluster.await("the repair", 120, () -> stage.cluster.fullyReplicated());
     }
 
     private static void fillHistory(Stage stage) {

@@ -37,6 +37,10 @@ final class Notices {
                 "Servers that are catching up after a start",
                 "Stop no other server until they have. `meander status --wait` waits for that.");
         found.addServers(
+                Roster.Heard::copying,
+                "Servers that are copying the change feed's history",
+                "Replace no other disk until they have. `meander status --wait` waits for that.");
+        found.addServers(
                 Roster.Heard::tight,
                 "Servers whose disks have no room for more replicas",
                 "Free some space, or add servers, so that a server that is lost can be replaced.");

@@ -92,8 +92,9 @@ final class Reporter {
         Map<Long, RangeHint> led = new HashMap<>();
         history.accept(report);
         Set<Long> sources = Set.copyOf(report.getHistorySourcesList());
-        // A drain must hear of it before the move ends.
-        boolean news = sources.stream().anyMatch(node -> !toldSources.contains(node) && isDraining(node));
+        // A drain, and the status, must hear of it before the move ends.
+        boolean news = sources.stream()
+                .anyMatch(node -> toldSources.isEmpty() || (!toldSources.contains(node) && isDraining(node)));
         for (Host.LocalRange local : host.ranges()) {
             if (local.leading()) {
                 long id = local.hint().getRange().getId();

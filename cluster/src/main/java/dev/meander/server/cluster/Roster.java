@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated list of servers as the control range's leader sees it: with who is alive, and what is proposed. */
@@ -32,7 +33,7 @@ final class Roster {
     private record Proposal(Server server, long nanos) {}
 
     /** A server's last report to this leader. Before the first, the setup is empty. */
-    record Heard(Server server, Setup setup, boolean catchingUp, boolean tight, long nanos) {
+    record Heard(Server server, Setup setup, boolean catchingUp, boolean copying, boolean tight, long nanos) {
         boolean hasReported() {
             return setup.getNewest() != 0;
         }
@@ -241,15 +242,25 @@ final class Roster {
 
     /**
      * Whether a server with replicas may have yet to copy history from this one, which is draining. Only a report from after the
-     * last move says that it has not.
+     * last move says that it has not. One that copies from another draining server may be sent on to this one.
      */
     boolean isHistorySource(Server server) {
         Member source = requireNonNull(members.get(server.getId()));
+        boolean offers = source.hasHistory && isUp(source, host.loop().nanos());
         return inOrder.stream()
                 .filter(member -> member.historySources.contains(server.getId())
+                        || (offers
+                                && runningSources(member)
+                                        .anyMatch(other -> other.server.getState() == Server.State.DRAINING))
                         || ((source.hasHistory || !source.heard)
                                 && !(member.heard && member.servedNanos > source.emptiedNanos)))
                 .anyMatch(member -> holdsItsName(member.server) && hasReplicas(member));
+    }
+
+    private Stream<Member> runningSources(Member member) {
+        return member.historySources.stream()
+                .map(members::get)
+                .filter(source -> source != null && isUp(source, host.loop().nanos()));
     }
 
     private boolean hasReplicas(Member member) {
@@ -264,6 +275,9 @@ final class Roster {
                         member.server,
                         member.setup,
                         member.catchingUp && isUp(member, host.loop().nanos()),
+                        hasReplicas(member)
+                                && runningSources(member).findAny().isPresent()
+                                && isUp(member, host.loop().nanos()),
                         member.tight && !member.full,
                         member.heard ? member.heardNanos : 0))
                 .toList();

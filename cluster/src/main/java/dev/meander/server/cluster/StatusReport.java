@@ -59,7 +59,8 @@ final class StatusReport {
 
     /** Once every range has been added. */
     void addSetups(List<Roster.Heard> heard, int clusterVersion) {
-        heard.forEach(server -> describe(server.server().getId(), server.setup(), server.catchingUp()));
+        heard.forEach(
+                server -> describe(server.server().getId(), server.setup(), server.catchingUp() || server.copying()));
         status.setClusterVersion(clusterVersion).addAllNotices(Notices.of(heard, clusterVersion, retentionsMs));
     }
 

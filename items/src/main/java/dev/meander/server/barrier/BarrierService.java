@@ -48,6 +48,7 @@ public final class BarrierService {
     private boolean asking;
     private int asked;
 
+    private boolean hasTicked;
     private long lapsed;
 
     /** {@code logDone} has the home of that id log its finished changes now. */
@@ -72,6 +73,11 @@ public final class BarrierService {
     }
 
     public void tick() {
+        if (!hasTicked && replicas.all().stream().anyMatch(replica -> Barriers.isInForce(replica.descriptor()))) {
+            LOG.warn(
+                    "this server starts within a snapshot barrier. If all disks were restored, grants that were revoked since work again: see `meander credentials grants`");
+        }
+        hasTicked = true;
         for (Replica replica : replicas.all()) {
             Barrier barrier = replica.descriptor().getBarrier();
             if (Barriers.isInForce(replica.descriptor())

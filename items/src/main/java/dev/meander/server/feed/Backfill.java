@@ -215,6 +215,10 @@ final class Backfill {
     /** Returns whether the source had any of it. */
     private boolean take(long source, List<Gap> asked, HistoryReply reply) {
         gaps.removeAll(new HashSet<>(asked));
+        // The source may lose its replica or its disk, and nobody else might know of them.
+        Set<Long> further = new TreeSet<>(reply.getHoldersList());
+        asked.forEach(gap ->
+                log.addHolders(gap.span(), further, replicas.persistence().changes()));
         List<SpanSet> given =
                 asked.stream().map(gap -> new SpanSet(List.of(gap.span()))).toList();
         for (HistoryReply.Miss miss : reply.getMissesList()) {
@@ -228,7 +232,7 @@ final class Backfill {
         for (int i = 0; i < asked.size(); i++) {
             for (Span span : given.get(i).spans()) {
                 keys.add(span);
-                gaps.add(asked.get(i).within(span).from(reply.getThrough()));
+                gaps.add(asked.get(i).within(span).from(reply.getThrough()).alsoHeldBy(further));
             }
         }
         if (!keys.isEmpty()) {

@@ -222,6 +222,9 @@ final class Extent {
         for (Tenure tenure : tenures) {
             if (tenure.getFrom() > request.getAfter()) {
                 earlier.addAll(tenure.getEarlierList());
+                if (Gap.isOpenBefore(tenure, coverage)) {
+                    reply.addAllHolders(tenure.getEarlierList());
+                }
             } else if (tenure.getTo() > request.getAfter()) {
                 keys.add(Wire.span(tenure.getSpan()));
                 rest.remove(Wire.span(tenure.getSpan()));

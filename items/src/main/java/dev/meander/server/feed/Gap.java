@@ -25,6 +25,19 @@ record Gap(Span span, long after, long until, Set<Long> holders, Set<Long> asked
         return new Gap(Wire.span(tenure.getSpan()), 1, tenure.getFrom(), holders, Set.of(), tenure.getFrom(), 0);
     }
 
+    /** Whether some history from before the tenure has neither been copied nor given up. */
+    static boolean isOpenBefore(Tenure tenure, Coverage coverage) {
+        Gap all = before(tenure, Set.of());
+        return all.from(Math.max(all.after, coverage.trimmed(all.span, 0)))
+                .leftBy(coverage, 0)
+                .findAny()
+                .isPresent();
+    }
+
+    Gap alsoHeldBy(Set<Long> nodes) {
+        return new Gap(span, after, until, Sets.union(holders, nodes).immutableCopy(), asked, offeredFrom, trimmed);
+    }
+
     Gap within(Span keys) {
         return new Gap(keys, after, until, holders, asked, offeredFrom, trimmed);
     }

@@ -39,6 +39,7 @@ import dev.meander.server.range.store.KeptOnFullDisk;
 import dev.meander.server.range.store.Persistence;
 import dev.meander.server.range.store.Remnants;
 import dev.meander.server.range.store.SavedState;
+import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.server.transport.Peers;
@@ -139,6 +140,7 @@ public final class Replicas {
         this.disk = disk;
         this.history = history;
         this.ceilings = new ClockCeilings(services, saved.feedHistory());
+        history.afterFirstRecord(this::raiseCeilingIfDue);
         this.logBudget = new LogBudget(services.settings(), persistence::isLogBehind, persistence::hasRoomToLog);
         this.peers = new Peers(services, intervals, new PeersHost());
         this.residency = new Residency(services, table, persistence, disk);
@@ -446,9 +448,17 @@ public final class Replicas {
 
     private void raiseCeilingIfDue() {
         if (ceilings.isDue()
+                && confirmed()
                 && overlapping(Span.GROUND).stream()
                         .anyMatch(replica -> replica.state().history().layers() != 0)) {
-            persistence.whenDurable(persistence.changes().number(), ceilings.raise(persistence.changes()));
+            persistence.whenDurable(
+                    persistence.changes().number(), ceilings.raise(persistence.changes(), this::hailGroundPeers));
+        }
+    }
+
+    private void hailGroundPeers() {
+        for (Replica replica : overlapping(Span.GROUND)) {
+            RangeMerge.nodes(replica.descriptor()).forEach(peers::to);
         }
     }
 

@@ -75,14 +75,18 @@ public final class ClockCeilings {
         return !saving && durable - services.calls().causalClock().now() < leadNanos * 3 / 4;
     }
 
-    /** Gives what is to run once the changes are durable. */
-    public Runnable raise(Changes changes) {
+    /** Gives what is to run once the changes are durable. Feeds wait for the first, so that then has the peers told. */
+    public Runnable raise(Changes changes, Runnable tellPeers) {
         long next = services.calls().causalClock().now() + leadNanos;
         changes.putRecord(RECORD, Longs.toByteArray(next));
         saving = true;
         return () -> {
+            boolean first = durable <= started;
             durable = next;
             saving = false;
+            if (first) {
+                tellPeers.run();
+            }
         };
     }
 }

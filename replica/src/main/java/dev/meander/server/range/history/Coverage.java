@@ -2,8 +2,10 @@ package dev.meander.server.range.history;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -177,6 +180,19 @@ public final class Coverage {
             tenuresBegun += time > trimmed ? 1 : 0;
         }
         return !keys.isEmpty();
+    }
+
+    /** Returns whether any is new. */
+    boolean addHolders(Span span, Set<Long> nodes) {
+        Map<Range<Key>, Tenure> lacking = ImmutableMap.copyOf(Maps.filterValues(
+                current.subRangeMap(rangeOf(span)).asMapOfRanges(),
+                tenure -> tenure.getFrom() != 0 && !tenure.getEarlierList().containsAll(nodes)));
+        lacking.forEach((keys, tenure) -> current.putCoalescing(
+                keys,
+                tenure.toBuilder()
+                        .addAllEarlier(Sets.difference(nodes, Set.copyOf(tenure.getEarlierList())))
+                        .build()));
+        return !lacking.isEmpty();
     }
 
     void end(Span span, long time) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -71,6 +72,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private long evictedTime;
 
     private @Nullable Runnable onAppend;
+    private @Nullable Runnable onFirstAppend;
     private @Nullable Thinning thinning;
 
     /** @param saved the manifest's records that it {@link #owns} */
@@ -111,6 +113,15 @@ public final class HistoryLog implements RangeHistory.Log {
             services.loop().execute(onAppend);
             onAppend = null;
         }
+        if (onFirstAppend != null) {
+            services.loop().execute(onFirstAppend);
+            onFirstAppend = null;
+        }
+    }
+
+    /** Runs the task on the loop, after the first record since the start. */
+    public synchronized void afterFirstRecord(Runnable task) {
+        onFirstAppend = task;
     }
 
     /** Runs the task once, on the loop, after the next record. It replaces any other. */
@@ -199,6 +210,13 @@ public final class HistoryLog implements RangeHistory.Log {
     public void giveUp(Span keys, long layers, long time, Changes changes) {
         coverage.giveUp(keys, layers, time);
         saveCoverage(changes);
+    }
+
+    /** These nodes too may have history of the keys from before they came here. */
+    public void addHolders(Span keys, Set<Long> nodes, Changes changes) {
+        if (coverage.addHolders(keys, nodes)) {
+            saveCoverage(changes);
+        }
     }
 
     /** How much to copy from another server at a time. */

@@ -67,7 +67,7 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     @BeforeEach
     void elect() {
         nanos = 1000;
-        ceilings.raise(new Changes()).run();
+        ceilings.raise(new Changes(), () -> {}).run();
         raft.campaign();
         for (raft.flush(this); !unsynced.isEmpty(); raft.flush(this)) {
             raft.persisted(unsynced.remove());
