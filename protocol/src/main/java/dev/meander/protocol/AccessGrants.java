@@ -46,6 +46,17 @@ public final class AccessGrants {
 
     private volatile @Nullable Copy copy;
 
+    /** That of the copy, or without one the latest that is known to exist. For the thread that renews. */
+    private long revision;
+
+    public void startAt(long savedRevision) {
+        revision = savedRevision;
+    }
+
+    public long revision() {
+        return revision;
+    }
+
     public static byte[] digest(String token) {
         return Hashing.sha256().hashString(token, UTF_8).asBytes();
     }
@@ -131,29 +142,32 @@ public final class AccessGrants {
         return now == null ? AccessTable.getDefaultInstance() : now.table;
     }
 
-    /** Takes a newer table from any of these servers that has one. The cluster must be at version 4. */
+    /** Takes a newer table from any of these servers that has one, and gives this one up if they only know of one. The cluster must be at version 4. */
     public void compareWith(Collection<Server> servers, Calls calls, long timeoutNanos) {
         ControlRequest request = ControlRequest.newBuilder()
                 .setAccess(AccessRequest.newBuilder().setNewerThan(table().getRevision()))
                 .build();
         for (Server server : table().getGrantsCount() == 0 ? List.<Server>of() : servers) {
             calls.call(server.getAddress(), Message.newBuilder().setControl(request), timeoutNanos, reply -> {
-                AccessTable other = reply.getControlReply().getAccess().getTable();
-                if (other.getRevision() > table().getRevision()) {
-                    learn(other);
+                AccessReply other = reply.getControlReply().getAccess();
+                if (other.hasTable() && other.getRevision() >= revision) {
+                    learn(other.getTable());
+                } else if (other.getRevision() > revision) {
+                    revision = other.getRevision();
+                    copy = null;
                 }
             });
         }
     }
 
     /** The answer to that. */
-    public AccessReply newerThan(long revision) {
-        return table().getRevision() > revision
-                ? AccessReply.newBuilder().setTable(table()).build()
-                : AccessReply.getDefaultInstance();
+    public AccessReply newerThan(long known) {
+        AccessReply.Builder reply = AccessReply.newBuilder().setRevision(revision);
+        return (table().getRevision() > known ? reply.setTable(table()) : reply).build();
     }
 
     public void learn(AccessTable table) {
+        revision = table.getRevision();
         copy = new Copy(
                 table, table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)));
     }

@@ -125,6 +125,16 @@ final class NodeHost implements Host {
     }
 
     @Override
+    public long savedGrantsRevision() {
+        return replicas.persistence().grantsRevision();
+    }
+
+    @Override
+    public void saveGrantsRevision(long revision) {
+        replicas.persistence().saveGrantsRevision(revision);
+    }
+
+    @Override
     public void joined(long cluster) {
         replicas.persistence().setCluster(cluster);
         services.calls().setCluster(cluster);

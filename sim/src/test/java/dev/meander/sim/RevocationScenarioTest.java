@@ -81,6 +81,21 @@ class RevocationScenarioTest {
     }
 
     @Test
+    void serversThatHaveRestartedWithoutTheControlRangeStillEndAStaleCopy() {
+        revoke();
+        stage.world.runFor(10 * SECONDS);
+        List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.stream()
+                .filter(machine -> !control.contains(machine))
+                .forEach(Machine::start);
+
+        compareAfter(10);
+
+        assertThat(copy.bearerOf("token")).isNull();
+    }
+
+    @Test
     void theOperatorIsToldIfThoseThatLackItCanServeByThemselves() {
         stage.cluster.network.separate(control(), others());
         stage.world.runFor(30 * SECONDS);

@@ -22,6 +22,7 @@ final class AccessFollower {
         this.gossip = gossip;
         this.grants = grants;
         this.route = route;
+        grants.startAt(host.savedGrantsRevision());
     }
 
     void describe(Report.Builder report) {
@@ -32,6 +33,7 @@ final class AccessFollower {
     }
 
     void tick() {
+        host.saveGrantsRevision(grants.revision());
         if (host.loop().nanos() >= compareNanos && host.version().current() >= Protocol.SINCE_0_6) {
             putOffComparing();
             grants.compareWith(gossip.peers(), host.calls(), Timing.SILENCE);

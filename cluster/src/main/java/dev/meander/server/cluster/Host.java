@@ -131,6 +131,11 @@ public interface Host {
     /** Replicated like the roster. */
     AccessTable accessTable();
 
+    /** Of this server's copy of the grants, which is itself not saved. */
+    long savedGrantsRevision();
+
+    void saveGrantsRevision(long revision);
+
     /** Says whether this node has led the control range since the call, so that what that replicates is current. */
     void confirmLead(Consumer<Boolean> leading);
 }

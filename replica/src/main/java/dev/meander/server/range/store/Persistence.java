@@ -84,6 +84,7 @@ public final class Persistence implements ReplicaHost.Store {
     private List<Runnable> onSynced = new ArrayList<>();
     private int batchBytes;
     private long cluster;
+    private long grantsRevision;
     private boolean full;
     private boolean identityChanged = true;
     private List<Server> savedServers = List.of();
@@ -123,6 +124,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.work = new DiskWork(this::isCheckpointUrgent, disk::scrubRead);
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
+        this.grantsRevision = saved.getGrantsRevision();
         services.clusterTime().restore(saved.getTime());
         services.clock().observe(saved.getClock());
         Uptime up = services.loop().uptime();
@@ -138,6 +140,18 @@ public final class Persistence implements ReplicaHost.Store {
         return up.boot() != 0 && up.boot() == saved.getMachineBoot()
                 ? Math.max(saved.getCausalNanos(), saved.getCausalAtBootNanos() + up.millis() * 1_000_000)
                 : saved.getCausalNanos();
+    }
+
+    public long grantsRevision() {
+        return grantsRevision;
+    }
+
+    public void saveGrantsRevision(long revision) {
+        if (revision != grantsRevision && rollback.confirmed()) {
+            grantsRevision = revision;
+            identityChanged = true;
+            checkpointSoon(() -> {});
+        }
     }
 
     public long cluster() {
@@ -475,6 +489,7 @@ public final class Persistence implements ReplicaHost.Store {
                     .setClock(clock)
                     .setCausalNanos(services.calls().causalClock().now())
                     .setNode(services.node())
+                    .setGrantsRevision(grantsRevision)
                     .setCluster(cluster);
             // Read after the clock, so that a stall between the two cannot put the next start ahead.
             Uptime up = services.loop().uptime();

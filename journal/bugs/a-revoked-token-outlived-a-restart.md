@@ -1,0 +1,15 @@
+# A revoked token outlived a restart without the control range
+
+**Found by** a model testing clients and grants, on real processes.
+
+**How it showed.** A gateway is paused during `revoke`. The control range then loses its majority, and the other servers restart. The gateway still served the token 90 s later.
+
+**Cause.** Servers keep the grants only in memory. One that had none gave the same answer as one that had nothing newer.
+
+**Fix.** Each server saves the revision of its copy. Whoever hears of a later revision without getting its table gives up its own.
+
+Giving a copy up whenever servers have none would have ended open feeds at each restart of the cluster.
+
+**Cost.** A checkpoint for each change of the grants. Such a gateway refuses all grants until the control range is back.
+
+**Test.** `RevocationScenarioTest.serversThatHaveRestartedWithoutTheControlRangeStillEndAStaleCopy`.
