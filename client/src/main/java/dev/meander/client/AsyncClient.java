@@ -66,6 +66,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,20 +208,22 @@ public final class AsyncClient implements AutoCloseable {
      * with more than 10,000 keys, or more than {@code maxAnswerBytes} of items.
      */
     public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys) {
-        return getAll(keys, true);
+        return getAll(keys, true, item -> item);
     }
 
     public CompletableFuture<List<ReadResult<Optional<Item>>>> getAllWithoutValues(List<ItemKey> keys) {
-        return getAll(keys, false);
+        return getAll(keys, false, item -> item);
     }
 
-    private CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys, boolean withValues) {
+    /** For a gateway: as each item comes, only what {@code kept} gives of it is held. That runs on the client's thread. */
+    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(
+            List<ItemKey> keys, boolean withValues, UnaryOperator<Item> kept) {
         if (keys.size() > RequestLimits.MAX_READS) {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a call can get at most " + RequestLimits.MAX_READS + " items"));
         }
         List<ItemName> names = keys.stream().map(key -> key.name).toList();
-        return call((scope, done) -> new MultiGet(scope, names, withValues, done).start());
+        return call((scope, done) -> new MultiGet(scope, names, withValues, kept, done).start());
     }
 
     /** The result of each search, in order. Only a few run at once, so any number may be given. */

@@ -23,9 +23,9 @@ public final class Fences {
     final AreaIndex index;
     final long fingerprint;
 
-    private Fences(Builder builder) {
+    private Fences(Builder builder, Runnable betweenSteps) {
         ids = List.copyOf(builder.ids);
-        index = new AreaIndex(builder.areas);
+        index = new AreaIndex(builder.areas, betweenSteps);
         fingerprint = builder.hasher.hash().asLong();
     }
 
@@ -54,10 +54,15 @@ public final class Fences {
         }
 
         public Fences build() {
+            return build(() -> {});
+        }
+
+        /** For a gateway: runs the task between small steps of the work, which a throw of it ends. */
+        public Fences build(Runnable betweenSteps) {
             if (ids.isEmpty()) {
                 throw Checks.invalid("there must be at least one fence");
             }
-            return new Fences(this);
+            return new Fences(this, betweenSteps);
         }
 
         private Builder add(String id, Search shape) {

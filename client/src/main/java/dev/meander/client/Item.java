@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.client.internal.rows.ArraySpace;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -26,6 +27,13 @@ public record Item(
         @Nullable Duration timeLeft) {
     public static final String DEFAULT_LAYER = "default";
 
+    /** The record, and the objects around its names, value and time left. */
+    private static final int OBJECT_BYTES = 176;
+
+    private static final int MAP_BYTES = 176;
+    /** An entry of the map, and the objects around its name and value. */
+    private static final int FIELD_BYTES = 136;
+
     /** Items that a program saved as JSON before they had fields are read back with none. */
     public Item {
         fields = Objects.requireNonNullElse(fields, Map.of());
@@ -33,6 +41,16 @@ public record Item(
 
     public Item(String layer, String id, double lat, double lon, byte[] value, long version) {
         this(layer, id, lat, lon, value, version, Map.of(), null);
+    }
+
+    /** About how many bytes of the heap it takes. */
+    public long memory() {
+        long bytes = OBJECT_BYTES + 2L * (layer.length() + id.length()) + ArraySpace.of(value.length);
+        for (Map.Entry<String, Object> field : fields.entrySet()) {
+            bytes += FIELD_BYTES + field.getKey().length();
+            bytes += field.getValue() instanceof String text ? text.length() : 0;
+        }
+        return fields.isEmpty() ? bytes : bytes + MAP_BYTES;
     }
 
     /** The value, read as UTF-8. */

@@ -84,6 +84,11 @@ public final class Search {
         return spec.criteria.layers();
     }
 
+    /** As {@link Write#conditionMemory}. */
+    public int conditionMemory() {
+        return spec.criteria.where().memory();
+    }
+
     /** Only these layers, of which there must be at least one. Without this call it searches all. */
     public Search layers(String... layers) {
         return layers(List.of(layers));

@@ -207,6 +207,11 @@ public final class Write {
         return with(new Extras(extras.attributes(), extras.patch(), extras.where(), extras.ttlMillis(), false));
     }
 
+    /** For a gateway: about how many bytes of the heap its conditions take, which may be many times their text. */
+    public int conditionMemory() {
+        return spec.extras.where().memory();
+    }
+
     /** Whether it has a condition on fields, or is answered with them. */
     public boolean readsFields() {
         Patch patch = spec.extras.patch();

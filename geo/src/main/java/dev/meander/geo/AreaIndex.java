@@ -43,14 +43,17 @@ public final class AreaIndex {
 
     private final List<Span> covering;
 
-    /** Each is a circle or a polygon. */
-    public AreaIndex(List<? extends Area> all) {
+    /** Each is a circle or a polygon. The task runs between small steps of the work, which a throw of it ends. */
+    public AreaIndex(List<? extends Area> all, Runnable betweenSteps) {
         Preconditions.checkArgument(all.size() <= 1 << NUMBER_BITS);
         areas = all.toArray(Area[]::new);
         Circle[] bounds = all.stream().map(AreaIndex::boundOf).toArray(Circle[]::new);
         entries = IntStream.range(0, areas.length)
                 .boxed()
-                .flatMapToLong(number -> Arrays.stream(cellsOf(bounds[number])).map(cell -> cell | number))
+                .flatMapToLong(number -> {
+                    betweenSteps.run();
+                    return Arrays.stream(cellsOf(bounds[number])).map(cell -> cell | number);
+                })
                 .toArray();
         Arrays.sort(entries);
         directory = IntStream.iterate(0, at -> at < entries.length, at -> at + STRIDE)
@@ -58,6 +61,7 @@ public final class AreaIndex {
                 .toArray();
         FloatBuffer filling = FloatBuffer.allocate(4 * entries.length);
         for (long entry : entries) {
+            betweenSteps.run();
             Circle bound = bounds[(int) (entry - cellOf(entry))];
             S2Point centre = Geo.point(bound.lat(), bound.lon());
             filling.put((float) centre.getX()).put((float) centre.getY()).put((float) centre.getZ());
@@ -65,7 +69,10 @@ public final class AreaIndex {
         }
         balls = filling.array();
         levels = Arrays.stream(entries).reduce(0, (bits, entry) -> bits | Long.lowestOneBit(cellOf(entry)));
-        List<Span> cells = Lists.transform(Longs.asList(entries), entry -> Cells.span(new S2CellId(cellOf(entry))));
+        List<Span> cells = Lists.transform(Longs.asList(entries), entry -> {
+            betweenSteps.run();
+            return Cells.span(new S2CellId(cellOf(entry)));
+        });
         SpanSet ground = new SpanSet();
         for (long cell : Cells.around(cells, CELLS_OF_GROUND, FINEST_LEVEL)) {
             ground.add(Cells.span(new S2CellId(cell)));

@@ -35,7 +35,7 @@ class AreaIndexTest {
         }
 
         for (List<Area> some : List.of(areas, areas.subList(2, 6))) {
-            AreaIndex index = new AreaIndex(some);
+            AreaIndex index = new AreaIndex(some, () -> {});
             SpanSet covering = new SpanSet(index.covering());
             for (Position at : probes) {
                 int[] holding = IntStream.range(0, some.size())

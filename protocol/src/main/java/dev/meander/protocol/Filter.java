@@ -32,6 +32,7 @@ public final class Filter {
     static final byte ALL_OF = 0x41;
     static final byte END = 0x42;
 
+    private static final int OBJECT_BYTES = 128;
     private static final int MATCH = -1;
     private static final int NO_MATCH = -2;
 
@@ -108,20 +109,21 @@ public final class Filter {
     }
 
     private static final class Comparison {
-        final Operator operator;
         final int at;
         int ifTrue = MATCH;
         int ifFalse = NO_MATCH;
 
-        Comparison(Operator operator, int at) {
-            this.operator = operator;
+        Comparison(int at) {
             this.at = at;
         }
     }
 
     private final byte[] bytes;
     private final ByteString identity;
-    private final Comparison[] comparisons;
+    /** The offset of each comparison's entry. A batch may have thousands of filters, so there is no object for each. */
+    private final int[] comparisons;
+    /** For each comparison, the next if it holds and the next if it does not. */
+    private final short[] jumps;
 
     /** How many have been added with {@code and}. */
     private final int conditions;
@@ -129,12 +131,14 @@ public final class Filter {
     private Filter() {
         this.bytes = new byte[] {-1};
         this.identity = ByteString.copyFrom(bytes);
-        this.comparisons = new Comparison[0];
+        this.comparisons = new int[0];
+        this.jumps = new short[0];
         this.conditions = 0;
     }
 
     private Filter(byte[] bytes, ByteString identity, int conditions) {
-        this.identity = identity;
+        ByteString wire = UnsafeByteOperations.unsafeWrap(bytes);
+        this.identity = identity.equals(wire) ? wire : identity;
         this.bytes = bytes;
         this.conditions = conditions;
         List<Comparison> linked = new ArrayList<>();
@@ -143,7 +147,13 @@ public final class Filter {
         }
         redirect(linked, MATCH, linked.size());
         redirect(linked, NO_MATCH, linked.size() + 1);
-        this.comparisons = linked.toArray(new Comparison[0]);
+        this.comparisons = new int[linked.size()];
+        this.jumps = new short[2 * linked.size()];
+        for (int i = 0; i < comparisons.length; i++) {
+            comparisons[i] = linked.get(i).at;
+            jumps[2 * i] = (short) linked.get(i).ifTrue;
+            jumps[2 * i + 1] = (short) linked.get(i).ifFalse;
+        }
     }
 
     /** Throws {@link IllegalArgumentException} if it is malformed or too long. */
@@ -224,7 +234,7 @@ public final class Filter {
         while (at < to && !Attributes.haveSameName(bytes, comparison, attributes, at)) {
             at = Attributes.next(attributes, at);
         }
-        Operator operator = Operator.ALL[bytes[comparison - 1]];
+        Operator operator = operatorOf(comparison);
         return at < to
                 ? operator.holds(Attributes.compareValues(attributes, at, bytes, comparison))
                 : operator == Operator.IS_NULL;
@@ -234,7 +244,7 @@ public final class Filter {
     public boolean passes(Test test) {
         int index = 0;
         while (index < comparisons.length) {
-            index = next(index, test.passes(comparisons[index].operator, bytes, comparisons[index].at));
+            index = next(index, test.passes(operatorOf(comparisons[index]), bytes, comparisons[index]));
         }
         return index == comparisons.length;
     }
@@ -246,14 +256,24 @@ public final class Filter {
 
     /** The index of the comparison to make after this one: {@link #size} for a match, and one more for none. */
     public int next(int index, boolean held) {
-        return held ? comparisons[index].ifTrue : comparisons[index].ifFalse;
+        return jumps[2 * index + (held ? 0 : 1)];
     }
 
     /** In the order of their indexes. */
     public void forEach(Visitor visitor) {
-        for (Comparison comparison : comparisons) {
-            visitor.visit(comparison.operator, bytes, comparison.at);
+        for (int comparison : comparisons) {
+            visitor.visit(operatorOf(comparison), bytes, comparison);
         }
+    }
+
+    /** About how many bytes of the heap it takes. */
+    public int memory() {
+        int copies = identity.size() == bytes.length ? 0 : 2 * identity.size();
+        return isEmpty() ? 0 : OBJECT_BYTES + bytes.length + copies + (Integer.BYTES + 2 * Short.BYTES) * size();
+    }
+
+    private Operator operatorOf(int comparison) {
+        return Operator.ALL[bytes[comparison - 1]];
     }
 
     List<Clause> clauses() {
@@ -291,7 +311,7 @@ public final class Filter {
             throw malformed();
         }
         Attributes.checkEntry(bytes, at + 1, false);
-        linked.add(new Comparison(Operator.ALL[bytes[at]], at + 1));
+        linked.add(new Comparison(at + 1));
         return Attributes.next(bytes, at + 1);
     }
 

@@ -200,6 +200,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 : call.apply(client.abandoningChangesIf(hangUp));
     }
 
+    /** For long work, which then asks {@link #hasHungUp}. */
+    public final void watchForHangUp() {
+        hangUp.watch();
+    }
+
+    public final boolean hasHungUp() {
+        return !channel.isActive() || hangUp.getAsBoolean();
+    }
+
     /** Answers what has been read, then closes. */
     public final void finish() {
         inputEnded = true;

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,11 +112,12 @@ public final class GuardedClient {
     }
 
     /** Each key is refused by itself. */
-    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(List<ItemKey> keys, boolean withValues) {
+    public CompletableFuture<List<ReadResult<Optional<Item>>>> getAll(
+            List<ItemKey> keys, boolean withValues, UnaryOperator<Item> kept) {
         Principal caller = caller();
         List<ItemKey> allowed =
                 keys.stream().filter(key -> caller.may(Right.READ, key.layer())).toList();
-        return (withValues ? client.getAll(allowed) : client.getAllWithoutValues(allowed)).thenApply(found -> {
+        return client.getAll(allowed, withValues, kept).thenApply(found -> {
             Iterator<ReadResult<Optional<Item>>> next = found.iterator();
             List<ReadResult<Optional<Item>>> results = new ArrayList<>(keys.size());
             for (ItemKey key : keys) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
@@ -22,6 +23,7 @@ import java.util.function.IntSupplier;
  * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
+ * @param parsing the turn to read a large body, for any thread
  */
 public record Worker(
         Executor loop,
@@ -34,7 +36,7 @@ public record Worker(
         AtomicInteger commandWeight,
         ReadWindow reads,
         BackgroundQueue polygons,
-        BackgroundQueue fences) {
+        Semaphore parsing) {
     public Worker(
             Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics, IntSupplier pauses) {
         this(loop, new Backend(client, client, security, new AccessGrants()), limits, metrics, pauses);
@@ -52,7 +54,7 @@ public record Worker(
                 new AtomicInteger(),
                 new ReadWindow(),
                 new BackgroundQueue(loop),
-                new BackgroundQueue(loop));
+                new Semaphore(1, true));
     }
 
     /** Emptied for each use, since a throw may have left part of another caller's reply in it. */

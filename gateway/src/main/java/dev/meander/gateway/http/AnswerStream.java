@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * whole and an early failure gets its proper status.
  */
 final class AnswerStream {
-    /** What is encoded in one turn of the loop; about 100 microseconds of work. */
-    private static final int PART_BYTES = 128 << 10;
     /** The pages that the client reads ahead, and the parts that wait for the socket. */
     private static final int READ_AHEAD_BYTES = 4 << 20;
     /** How many pages the client reads ahead. Each has at least one item, however large. */
@@ -97,7 +95,7 @@ final class AnswerStream {
     /** Takes what it has put in the scratch before anything that may run another request's code. */
     private void step() {
         exchange.worker().scratch().add(unsent);
-        while (scratch.size() < PART_BYTES) {
+        while (scratch.size() < LongReply.PART_BYTES) {
             if (cursor != null && cursor.next()) {
                 largestValue = Math.max(largestValue, cursor.valueLength());
                 json.add(cursor);

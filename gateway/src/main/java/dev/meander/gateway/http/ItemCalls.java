@@ -91,8 +91,21 @@ final class ItemCalls {
     static void batch(Exchange exchange) {
         UnaryOperator<Write> folding = folding(exchange.target());
         exchange.target().refuseOthers();
-        List<WriteFields.Entry> entries = WriteFields.batch(exchange.takeBody());
-        exchange.reserve((long) RESULT_BYTES * entries.size());
+        byte[] body = exchange.takeBody();
+        BackgroundParse.run(
+                exchange,
+                body,
+                built -> WriteFields.batch(body, entry -> built.accept(memoryOf(entry))),
+                entries -> batch(exchange, entries, folding));
+    }
+
+    /** Beyond what its text has been counted as. */
+    private static int memoryOf(WriteFields.Entry entry) {
+        Write write = entry.write();
+        return RESULT_BYTES + (write == null ? 0 : write.conditionMemory());
+    }
+
+    private static void batch(Exchange exchange, List<WriteFields.Entry> entries, UnaryOperator<Write> folding) {
         List<Write> writes = entries.stream()
                 .map(WriteFields.Entry::write)
                 .filter(Objects::nonNull)
@@ -139,7 +152,7 @@ final class ItemCalls {
     }
 
     /** With only the start of its value. A UTF-8 character has up to three bytes after its first, and is never cut. */
-    private static Item previewOf(Item item) {
+    static Item previewOf(Item item) {
         byte[] value = item.value();
         int end = Math.min(value.length, PREVIEW_BYTES);
         while (end < value.length && end > PREVIEW_BYTES - 3 && (value[end] & 0xC0) == 0x80) {

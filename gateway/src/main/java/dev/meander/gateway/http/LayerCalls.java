@@ -3,7 +3,9 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.base.Strings;
+import dev.meander.client.Item;
 import dev.meander.client.ItemPage;
+import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
@@ -31,15 +33,24 @@ final class LayerCalls {
         GuardedClient client = exchange.client();
         CompletableFuture<ItemPage> read = exchange.worker()
                 .reads()
-                .run(() -> client.list(layer, limit, after, style.values()), LayerCalls::valueBytes);
-        exchange.reply(SearchCalls.contentType(style), read.thenApply(page -> {
-            exchange.requireRoom(valueBytes(page));
-            return ItemsJson.page(page, style);
-        }));
+                .run(() -> client.list(layer, limit, after, style.values()), LayerCalls::memoryOf);
+        read.thenAccept(page -> send(exchange, page, style)).exceptionally(thrown -> {
+            exchange.fail(thrown);
+            return null;
+        });
     }
 
-    private static long valueBytes(ItemPage page) {
-        return page.items().stream().mapToLong(item -> item.value().length).sum();
+    private static void send(Exchange exchange, ItemPage page, ItemsJson.Style style) {
+        exchange.reserve(memoryOf(page));
+        Bytes text = exchange.worker().scratch();
+        ItemsJson json = new ItemsJson(style, text);
+        json.begin();
+        Runnable end = () -> json.end(page.next().orElse(null), null);
+        new LongReply<>(exchange, SearchCalls.contentType(style), page.items(), json::addListed, end).send(text);
+    }
+
+    private static long memoryOf(ItemPage page) {
+        return page.items().stream().mapToLong(Item::memory).sum();
     }
 
     static void drop(Exchange exchange) {

@@ -16,12 +16,18 @@ import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.ParametersJson;
 import dev.meander.protocol.Concurrently;
+import dev.meander.protocol.Principal;
+import dev.meander.wire.AccessGrant.Right;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** One request for many reads. Its gets go to the cluster together, and its searches a few at a time. */
 final class ManyReads {
@@ -34,6 +40,7 @@ final class ManyReads {
 
     private final Exchange exchange;
     private final GuardedClient client;
+    private final Principal caller;
     private final List<Get> gets = new ArrayList<>();
     private final List<Supplier<CompletableFuture<Void>>> calls = new ArrayList<>();
     private long bytes;
@@ -43,6 +50,7 @@ final class ManyReads {
     private ManyReads(Exchange exchange) {
         this.exchange = exchange;
         this.client = exchange.client();
+        this.caller = client.caller();
     }
 
     static void run(Exchange exchange) {
@@ -53,14 +61,30 @@ final class ManyReads {
         exchange.target().refuseOthers();
         calls.add(() -> getAll(true));
         calls.add(() -> getAll(false));
-        List<Result> results = ParametersJson.reads(exchange.takeBody(), this::plan);
-        exchange.reply(Concurrently.map(calls, Supplier::get)
-                .whenComplete((_, _) -> ended = true)
-                .thenApply(_ -> joined(results)));
+        byte[] body = exchange.takeBody();
+        BackgroundParse.run(
+                exchange,
+                body,
+                built -> ParametersJson.reads(body, read -> {
+                    Result result = plan(read);
+                    built.accept(READ_BYTES + result.conditionMemory);
+                    return result;
+                }),
+                this::call);
     }
 
+    private void call(List<Result> results) {
+        Concurrently.map(calls, Supplier::get)
+                .whenComplete((_, _) -> ended = true)
+                .thenRun(() -> send(results))
+                .exceptionally(thrown -> {
+                    exchange.fail(thrown);
+                    return null;
+                });
+    }
+
+    /** May run beside the loop. */
     private Result plan(ParametersJson.Element read) {
-        exchange.reserve(READ_BYTES);
         Result result = new Result();
         try {
             Target target = new Target();
@@ -71,27 +95,39 @@ final class ManyReads {
                     String layer = target.has("layer") ? target.required("layer") : Item.DEFAULT_LAYER;
                     gets.add(new Get(ItemCalls.Asked.of(layer, target.required("id"), target), result));
                 }
-                case "near" -> planSearch(SearchCalls.asked(target, SearchCalls.circle(target)), result);
-                case "box" -> planSearch(SearchCalls.asked(target, SearchCalls.edges(target)), result);
+                case "near" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.circle(target)), result);
+                case "box" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.edges(target)), result);
                 case "count" -> {
-                    Search search = SearchCalls.matching(target, SearchCalls.boxOrCircle(target));
+                    Search search = SearchCalls.matching(allowed(target), SearchCalls.boxOrCircle(target));
                     target.refuseOthers();
-                    calls.add(() -> result.await(client.count(search), Json::count));
+                    result.conditionMemory = search.conditionMemory();
+                    calls.add(() -> result.await(client.count(search), count -> result.add(Json.count(count))));
                 }
                 default -> throw Errors.invalid("op must be get, near, box or count, not " + Errors.quote(op));
             }
         } catch (MeanderException e) {
-            result.fail(e);
+            failed++;
+            result.parts.add(Json.error(e));
         }
         return result;
     }
 
+    /** So that no filter is compiled for a caller who may not search. */
+    private Target allowed(Target search) {
+        String reason = caller.whyNot(Right.READ, search.layers());
+        if (reason != null) {
+            throw new MeanderException(ErrorCode.UNAUTHORIZED, reason, false);
+        }
+        return search;
+    }
+
     private void planSearch(SearchCalls.Asked asked, Result result) {
+        result.conditionMemory = asked.search().conditionMemory();
         calls.add(() -> exchange.worker()
                 .reads()
                 .run(
-                        () -> result.await(client.search(asked.search()), answer -> encode(answer, asked)),
-                        _ -> result.json.length));
+                        () -> result.await(client.search(asked.search()), answer -> encode(answer, asked, result)),
+                        _ -> result.size));
     }
 
     private CompletableFuture<Void> getAll(boolean values) {
@@ -99,7 +135,14 @@ final class ManyReads {
                 .filter(get -> get.asked.style().values() == values)
                 .toList();
         List<ItemKey> keys = some.stream().map(get -> get.asked.key()).toList();
-        return client.getAll(keys, values)
+        Set<ItemKey> whole = some.stream()
+                .filter(get -> !get.asked.preview())
+                .map(get -> get.asked.key())
+                .collect(Collectors.toSet());
+        UnaryOperator<Item> kept = some.stream().noneMatch(get -> get.asked.preview())
+                ? item -> item
+                : item -> whole.contains(ItemKey.of(item.layer(), item.id())) ? item : ItemCalls.previewOf(item);
+        return client.getAll(keys, values, kept)
                 .thenAccept(found -> Streams.forEachPair(some.stream(), found.stream(), this::show));
     }
 
@@ -111,19 +154,21 @@ final class ManyReads {
             get.result.fail(e);
             return;
         }
-        get.result.set(out.take());
+        get.result.add(out.take());
     }
 
-    private byte[] encode(Answer answer, SearchCalls.Asked asked) {
+    private static void encode(Answer answer, SearchCalls.Asked asked, Result result) {
         Bytes out = new Bytes();
         ItemsJson json = new ItemsJson(asked.style(), out);
         json.begin();
         for (Cursor row = answer.cursor(); row.next(); ) {
             json.add(row);
-            checkRoom(out.size());
+            if (out.size() >= LongReply.PART_BYTES) {
+                result.add(out.take());
+            }
         }
         json.end(answer.next().orElse(null), asked.explain() ? answer.explain() : null);
-        return out.take();
+        result.add(out.take());
     }
 
     /** A throw ends the whole request. */
@@ -139,39 +184,54 @@ final class ManyReads {
         }
     }
 
-    private byte[] joined(List<Result> results) {
-        Bytes out = new Bytes().add("{\"results\":[");
-        for (int i = 0; i < results.size(); i++) {
-            (i == 0 ? out : out.add(',')).add(results.get(i).json);
+    private void send(List<Result> results) {
+        List<byte[]> parts = new ArrayList<>();
+        byte[] comma = {','};
+        for (Result result : results) {
+            if (!parts.isEmpty()) {
+                parts.add(comma);
+            }
+            parts.addAll(result.parts);
         }
-        return out.add("],\"failed\":").addLong(failed).add('}').take();
+        Bytes text = exchange.worker().scratch().add("{\"results\":[");
+        Runnable end = () -> text.add("],\"failed\":").addLong(failed).add('}');
+        new LongReply<byte[]>(exchange, Exchange.JSON, parts, text::add, end).send(text);
     }
 
     private final class Result {
-        byte[] json = {};
+        /** Of its JSON. They are small, since a collector may give a large array twice its size. */
+        final List<byte[]> parts = new ArrayList<>(1);
 
-        <T> CompletableFuture<Void> await(CompletableFuture<T> read, Function<T, byte[]> encoding) {
-            return read.handle((value, thrown) -> thrown == null ? encoding.apply(value) : failure(Errors.of(thrown)))
-                    .thenAccept(this::set);
+        long size;
+        long conditionMemory;
+
+        <T> CompletableFuture<Void> await(CompletableFuture<T> read, Consumer<T> show) {
+            return read.handle((value, thrown) -> {
+                if (thrown == null) {
+                    show.accept(value);
+                } else {
+                    fail(Errors.of(thrown));
+                }
+                return null;
+            });
         }
 
-        void fail(MeanderException error) {
-            set(failure(error));
-        }
-
-        void set(byte[] encoded) {
+        void add(byte[] encoded) {
             checkRoom(encoded.length);
             exchange.reserve(encoded.length);
             bytes += encoded.length;
-            json = encoded;
+            size += encoded.length;
+            for (int at = 0; at < encoded.length; at += LongReply.PART_BYTES) {
+                parts.add(Arrays.copyOfRange(encoded, at, Math.min(encoded.length, at + LongReply.PART_BYTES)));
+            }
         }
 
-        private byte[] failure(MeanderException error) {
+        void fail(MeanderException error) {
             failed++;
             if (ItemCalls.CLUSTER_FAULTS.contains(error.code())) {
                 exchange.setPartFailed(error.code());
             }
-            return Json.error(error);
+            add(Json.error(error));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.meander.gateway.http;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.gateway.json.GeoJson;
+import dev.meander.wire.AccessGrant.Right;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -26,11 +27,15 @@ final class WatchCalls {
         Target target = exchange.target();
         List<String> layers = target.all("layer");
         BiConsumer<Watch, Set<String>> send = sender(exchange, target.flag("values", true));
+        exchange.client().require(Right.READ, layers);
         byte[] body = exchange.takeBody();
-        exchange.reserve(GeoJson.memoryOf(body));
-        exchange.compute(
-                exchange.worker().fences(),
-                () -> GeoJson.fences(body),
+        BackgroundParse.run(
+                exchange,
+                body,
+                built -> {
+                    built.accept(GeoJson.memoryOf(body));
+                    return GeoJson.fences(body, () -> built.accept(0));
+                },
                 features -> send.accept(Watch.of(features.fences(), layers), features.numericIds()));
     }
 

@@ -56,6 +56,11 @@ public final class GeoJson {
 
     /** Throws like {@link #polygon}. */
     public static Features fences(byte[] body) {
+        return fences(body, () -> {});
+    }
+
+    /** Runs the task between small steps of the work, which a throw of it ends. */
+    public static Features fences(byte[] body, Runnable betweenSteps) {
         Set<String> numericIds = new HashSet<>();
         Fences all = WriteFields.parse(body, json -> {
                     Fences.Builder fences = Fences.builder();
@@ -64,7 +69,7 @@ public final class GeoJson {
                             name != null;
                             name = json.nextName()) {
                         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
-                            addFences(json, fences, numericIds);
+                            addFences(json, fences, numericIds, betweenSteps);
                         }
                         collection |= name.equals("type") && json.getString().equals("FeatureCollection");
                         json.skipChildren();
@@ -74,13 +79,15 @@ public final class GeoJson {
                     }
                     return fences;
                 })
-                .build();
+                .build(betweenSteps);
         return new Features(all, numericIds);
     }
 
     /** One feature at a time, since all of them as maps would take many times the memory. */
-    private static void addFences(JsonParser json, Fences.Builder fences, Set<String> numericIds) {
+    private static void addFences(
+            JsonParser json, Fences.Builder fences, Set<String> numericIds, Runnable betweenSteps) {
         for (int number = 1; json.nextToken() != JsonToken.END_ARRAY; number++) {
+            betweenSteps.run();
             try {
                 GeoJson reader = new GeoJson();
                 reader.addFence(reader.value(json), fences, numericIds);

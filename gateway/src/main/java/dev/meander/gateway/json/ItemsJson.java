@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.client.Cursor;
 import dev.meander.client.Explain;
 import dev.meander.client.Item;
-import dev.meander.client.ItemPage;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Bytes.Label;
 import dev.meander.protocol.Attributes;
@@ -53,17 +52,12 @@ public final class ItemsJson {
         return json.out.take();
     }
 
-    public static byte[] page(ItemPage page, Style style) {
-        ItemsJson json = new ItemsJson(style, new Bytes());
-        json.begin();
-        for (Item item : page.items()) {
-            if (json.count++ > 0) {
-                json.out.add(',');
-            }
-            json.add(item);
+    /** Adds the next item of a list. */
+    public void addListed(Item item) {
+        if (count++ > 0) {
+            out.add(',');
         }
-        json.end(page.next().orElse(null), null);
-        return json.out.take();
+        add(item);
     }
 
     public void add(Item item) {

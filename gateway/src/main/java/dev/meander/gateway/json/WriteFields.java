@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +62,13 @@ public final class WriteFields {
         return parse(body, WriteFields::read);
     }
 
-    /** A bad element spoils only itself. */
-    public static List<Entry> batch(byte[] body) {
-        return list(body, "writes", MAX_BATCH, json -> read(json).entry());
+    /** A bad element spoils only itself. Each is shown to the listener as it is read. */
+    public static List<Entry> batch(byte[] body, Consumer<Entry> onEntry) {
+        return list(body, "writes", MAX_BATCH, json -> {
+            Entry entry = read(json).entry();
+            onEntry.accept(entry);
+            return entry;
+        });
     }
 
     /** Of a body that has only an array of this name. */

@@ -29,6 +29,8 @@ public final class Scope {
         private final AtomicInteger running = new AtomicInteger();
         private final Usage usage;
         private final SliceQueue slices;
+        /** Of its replies that wait for a witness. */
+        private long replyBytes;
 
         public Group(Loop loop, Usage usage) {
             this.usage = usage;
@@ -46,6 +48,8 @@ public final class Scope {
 
         /** Fails even a call that a throw has stopped as it was ending. If this throws too, it can be repeated. */
         public void abandon(MeanderException error) {
+            usage.unconfirmedBytes.addAndGet(-replyBytes);
+            replyBytes = 0;
             for (Scope scope : List.copyOf(active)) {
                 // A table that was being changed must not go back to the pool.
                 scope.releaseTables = () -> {};
@@ -206,6 +210,21 @@ public final class Scope {
             fail(Errors.onLoop(
                     ErrorCode.OVERLOADED, "other large answers take up this client's memory (maxAnswerBytes)"));
         }
+    }
+
+    /** Counts a reply until {@link #releaseReply}, which may be after the call has ended. False, and not counted, if others fill the room. */
+    public boolean holdReply(long bytes) {
+        group.replyBytes += bytes;
+        if (group.usage.unconfirmedBytes.getAndAdd(bytes) > options.maxAnswerBytes() / 8) {
+            releaseReply(bytes);
+            return false;
+        }
+        return true;
+    }
+
+    public void releaseReply(long bytes) {
+        group.replyBytes -= bytes;
+        group.usage.unconfirmedBytes.addAndGet(-bytes);
     }
 
     /** A table of names, which must not be used once the call has ended. {@code first} is how many come at once. */

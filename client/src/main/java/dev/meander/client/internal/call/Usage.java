@@ -34,6 +34,8 @@ public final class Usage {
     /** Of the answers being gathered that are larger than a page. */
     final AtomicLong answerBytes = new AtomicLong();
 
+    /** Of the replies that wait for a witness. */
+    final AtomicLong unconfirmedBytes = new AtomicLong();
     /** Of the tables of names that are larger than a page. */
     final AtomicLong nameBytes = new AtomicLong();
 

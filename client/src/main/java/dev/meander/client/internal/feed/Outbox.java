@@ -29,10 +29,8 @@ final class Outbox {
     /** Or so much, while the watches together are over their share of memory. */
     private static final int MIN_BYTES = 8 << 10;
 
-    /** What an event takes in memory, beyond its id and value; and each field. */
-    private static final int EVENT_BYTES = 384;
-
-    private static final int FIELD_BYTES = 128;
+    /** What an event takes in memory, beyond its item. */
+    private static final int EVENT_BYTES = 192;
 
     /** The memory of all outboxes of a client. */
     static final class Budget {
@@ -89,12 +87,7 @@ final class Outbox {
     }
 
     static long bytesOf(@Nullable Item item) {
-        return item == null
-                ? EVENT_BYTES
-                : EVENT_BYTES
-                        + item.id().length()
-                        + item.value().length
-                        + (long) FIELD_BYTES * item.fields().size();
+        return EVENT_BYTES + (item == null ? EVENT_BYTES : item.memory());
     }
 
     void add(WatchEvent event) {

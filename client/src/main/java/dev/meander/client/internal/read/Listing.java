@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** One page of a layer. It lists names in the order of their home keys, which no move changes, and then reads their items. */
@@ -27,9 +28,12 @@ public final class Listing {
     /** A page ends once its values take so much. */
     private static final int PAGE_BYTES = 8 << 20;
 
-    /** So many items are read first, to learn their size, and then each time so many times more at most. */
+    /** Each read is of so many times more items at most than those before it, whose size is known. */
     private static final int GROWTH = 32;
+    /** The most that an item takes in memory without its value, and the most that a value does. */
+    private static final int MAX_BARE_BYTES = 8 << 10;
 
+    private static final int MAX_VALUE_MEMORY = 2 * ItemName.MAX_VALUE_BYTES;
     /** The share of the timeout after which a page ends with the names that it has. */
     private static final int LISTING_DIVISOR = 4;
 
@@ -40,6 +44,9 @@ public final class Listing {
     private final ListCursor start;
     private final Consumer<ItemPage> onPage;
     private final long enoughNanos;
+    /** A page also ends once its items take so much memory, or its names do. */
+    private final long maxMemory;
+
     private final List<LocateReply> replies = new ArrayList<>();
     private final List<ItemName> names = new ArrayList<>();
     private final List<Item> items = new ArrayList<>();
@@ -48,7 +55,11 @@ public final class Listing {
     private Key listedUpTo;
 
     private int read;
-    private long bytes;
+    private long valueBytes;
+    private long itemMemory;
+    private long nameMemory;
+    /** Of all that has been read, which may be more than the page has taken so far. */
+    private long readMemory;
 
     public Listing(Scope scope, String layer, int limit, boolean values, ListCursor start, Consumer<ItemPage> onPage) {
         this.scope = scope;
@@ -58,6 +69,7 @@ public final class Listing {
         this.start = start;
         this.onPage = onPage;
         this.listedUpTo = start.from();
+        this.maxMemory = scope.options.maxAnswerBytes() / 4;
         this.enoughNanos = scope.cluster.loop.nanos() + scope.options.timeout().toNanos() / LISTING_DIVISOR;
     }
 
@@ -79,13 +91,16 @@ public final class Listing {
         if (!Locate.leadsOn(scope, cursor.from(), cursor.after(), reply)) {
             return;
         }
-        if (names.addAll(namesOf(reply))) {
+        List<ItemName> more = namesOf(reply);
+        if (names.addAll(more)) {
             replies.add(reply);
+            nameMemory += more.stream().mapToLong(MultiGet::memoryOf).sum();
+            scope.holdInAll(nameMemory);
         }
         listedUpTo = Wire.key(reply.getNext());
         boolean late =
                 scope.cluster.loop.nanos() > enoughNanos && ListCursor.slot(listedUpTo) > ListCursor.slot(start.from());
-        if (names.size() > limit || late || !Span.HOMES.contains(listedUpTo)) {
+        if (names.size() > limit || nameMemory > maxMemory || late || !Span.HOMES.contains(listedUpTo)) {
             readMore();
         } else {
             list(new ListCursor(listedUpTo, reply.getAfter()));
@@ -103,19 +118,44 @@ public final class Listing {
     }
 
     private void readMore() {
-        long fitting = !values
-                ? limit
-                : read == 0 ? GROWTH : Math.min((long) GROWTH * read, (PAGE_BYTES - bytes) * read / (bytes + 1));
-        int end = (int) Math.min(Math.min(limit, names.size()), read + fitting);
-        if (end <= read) {
-            onPage.accept(new ItemPage(items, next()));
-        } else {
-            new MultiGet(scope, names.subList(read, end), values, this::take).startFrom(replies);
+        scope.holdInAll(nameMemory + itemMemory);
+        int end = (int) Math.min(Math.min(limit, names.size()), read + fitting());
+        if (scope.hasEnded() || end <= read) {
+            finish();
+            return;
         }
+        Scope part = scope.part(scope::fail);
+        scope.onRelease(() -> part.end(() -> {}));
+        UnaryOperator<Item> weigh = item -> {
+            readMemory += item.memory();
+            if (read > 0 && readMemory > 2 * maxMemory) {
+                // These are far larger than the first, and are left to the next page.
+                part.end(this::finish);
+            }
+            return item;
+        };
+        new MultiGet(part, names.subList(read, end), values, weigh, results -> part.end(() -> take(results)))
+                .startFrom(replies);
+    }
+
+    /** How many more items are likely to fit. The first do whatever their size. */
+    private long fitting() {
+        if (read > 0) {
+            return Math.min((long) GROWTH * read, (long)
+                    (read * (Math.min(PAGE_BYTES / (valueBytes + 1.0), maxMemory / (itemMemory + 1.0)) - 1)));
+        }
+        return Math.max(
+                1,
+                values
+                        ? Math.min(PAGE_BYTES / ItemName.MAX_VALUE_BYTES, maxMemory / MAX_VALUE_MEMORY)
+                        : maxMemory / MAX_BARE_BYTES);
     }
 
     private void take(List<ReadResult<Optional<Item>>> results) {
         for (ReadResult<Optional<Item>> result : results) {
+            if (valueBytes >= PAGE_BYTES) {
+                break;
+            }
             MeanderException error = result.error();
             if (error != null) {
                 scope.fail(error);
@@ -123,11 +163,16 @@ public final class Listing {
             }
             result.get().ifPresent(item -> {
                 items.add(item);
-                bytes += item.value().length;
+                valueBytes += item.value().length;
+                itemMemory += item.memory();
             });
+            read++;
         }
-        read += results.size();
         readMore();
+    }
+
+    private void finish() {
+        onPage.accept(new ItemPage(items, next()));
     }
 
     private Optional<String> next() {

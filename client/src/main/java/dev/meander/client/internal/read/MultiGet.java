@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +43,14 @@ public final class MultiGet extends Operation {
     /** Single gets take none of the client's places for reads. */
     private static final int MAX_SINGLE_GETS = 256;
 
+    /** What a name takes in the tables of a call, with its place and its result, but without its own bytes. */
+    private static final int NAME_BYTES = 400;
+
     private static final ReadResult<Optional<Item>> OPEN = new ReadResult<>(null, null);
 
     private final List<ItemName> names;
     private final boolean values;
+    private final UnaryOperator<Item> kept;
     private final Consumer<List<ReadResult<Optional<Item>>>> onResults;
     private final Map<ItemName, ReadResult<Optional<Item>>> results = new LinkedHashMap<>();
     private final List<Scope> parts = new ArrayList<>();
@@ -61,18 +66,32 @@ public final class MultiGet extends Operation {
     private boolean advancing;
     private int open;
 
+    /** @param kept gives what is to be kept of an item, as soon as that has come */
     public MultiGet(
-            Scope scope, List<ItemName> names, boolean values, Consumer<List<ReadResult<Optional<Item>>>> onResults) {
+            Scope scope,
+            List<ItemName> names,
+            boolean values,
+            UnaryOperator<Item> kept,
+            Consumer<List<ReadResult<Optional<Item>>>> onResults) {
         super(scope);
         this.names = names;
         this.values = values;
+        this.kept = kept;
         this.onResults = onResults;
         names.forEach(name -> results.put(name, OPEN));
         open = results.size();
         scope.onRelease(() -> parts.forEach(part -> part.end(() -> {})));
     }
 
+    static long memoryOf(ItemName name) {
+        return NAME_BYTES + 2L * name.toWire().size();
+    }
+
     public void start() {
+        scope.hold(names.stream().mapToLong(MultiGet::memoryOf).sum());
+        if (hasEnded()) {
+            return;
+        }
         Map<Long, List<ItemName>> byHome = new LinkedHashMap<>();
         for (ItemName name : results.keySet()) {
             Route home = cluster.map.route(name.homeKey());
@@ -88,7 +107,7 @@ public final class MultiGet extends Operation {
         resume();
     }
 
-    /** For names that these replies of their homes have placed since the call began. */
+    /** For names that these replies of their homes have placed since the call began. The caller counts their memory. */
     void startFrom(List<LocateReply> replies) {
         replies.forEach(this::take);
         resume();
@@ -193,10 +212,13 @@ public final class MultiGet extends Operation {
     }
 
     private void settle(ItemName name, ReadResult<Optional<Item>> result) {
-        results.put(name, result);
         open--;
         if (result.error() == null && result.get().isPresent()) {
-            scope.hold(result.get().get().value().length);
+            Item item = kept.apply(result.get().get());
+            results.put(name, new ReadResult<>(Optional.of(item), null));
+            scope.hold(item.memory());
+        } else {
+            results.put(name, result);
         }
     }
 

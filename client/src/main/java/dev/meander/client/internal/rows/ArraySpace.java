@@ -21,7 +21,7 @@ public final class ArraySpace {
     /** Asks for the collector now. A class that fails to initialize, as it may in a full heap, fails for good. */
     public static void load() {}
 
-    static long of(long arrayBytes) {
+    public static long of(long arrayBytes) {
         long framed = arrayBytes + FRAME_BYTES;
         if (framed > MOST_SHARING_BYTES && framed < PAGE_BYTES) {
             return PAGE_BYTES;
