@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.wire.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,25 @@ class WitnessTest {
 
         assertThat(cluster.loop.await(client.search(HERE)).explain().requests()).isEqualTo(2);
         assertThat(cluster.received(QUERY)).filteredOn(Message::getNewLease).hasSize(1);
+    }
+
+    @Test
+    void repliesThatHaveNoRoomToWaitForAWitnessAreAskedForAgain() {
+        AsyncClient small = cluster.client(options -> options.withMaxAnswerBytes(800));
+        IntStream.range(0, 200).forEach(i -> cluster.loop.await(small.search(HERE)));
+        assertThat(cluster.received(QUERY)).noneMatch(Message::getNewLease);
+        boolean[] dropped = {false};
+        for (int id = 1; id <= 3; id++) {
+            cluster.server(id).once(PING, (request, serve) -> {
+                Message.Builder reply = dropped[0] ? serve.get() : null;
+                dropped[0] = true;
+                return reply;
+            });
+        }
+
+        IntStream.range(0, 100).mapToObj(i -> small.search(HERE)).toList().forEach(cluster.loop::await);
+
+        assertThat(cluster.received(QUERY)).anyMatch(Message::getNewLease);
     }
 
     @Test

@@ -19,19 +19,25 @@ class HungUpCallersTest {
     @Test
     void whatACallerGaveUpInAnOutageIsNotDoneAfterIt() throws Exception {
         try (Rig rig = new Rig(1, Map.of())) {
-            List<String> layers = List.of("deleted", "dropped", "removed", "awaited");
+            List<String> layers = List.of("deleted", "dropped", "removed", "awaited", "after", "before", "quit");
             layers.forEach(layer -> rig.client.put(layer, "a", 1, 2, new byte[0]));
             rig.signal("n1", "STOP");
 
             // It has no link yet, so nothing is on its way to the server.
             try (Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20)) {
                 Http http = new Http(gateway);
+                int redis = gateway.respAddress().getPort();
                 try (Socket waiting = delete(http, Http.item("awaited", "a"))) {
                     waiting.shutdownOutput();
                     try (Socket _ = delete(http, Http.item("deleted", "a"));
                             Socket _ = delete(http, "/v1/layers/dropped");
-                            Socket _ = Http.open(gateway.respAddress().getPort(), "ZREM removed a b\r\n")) {
+                            Socket _ = Http.open(redis, "ZREM removed a b\r\n");
+                            Socket _ = Http.open(redis, "GEOADD added CH 2 1 a\r\n");
+                            Socket _ = Http.open(redis, "GEOPOS after a\r\nZREM after a\r\n");
+                            Socket _ = Http.open(redis, "ZREM before a\r\nGEOPOS before a\r\n");
+                            Socket polite = Http.open(redis, "ZREM quit a\r\n")) {
                         Thread.sleep(1500);
+                        polite.getOutputStream().write("QUIT\r\n".getBytes(UTF_8));
                     }
                     rig.signal("n1", "CONT");
                     assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
@@ -42,7 +48,8 @@ class HungUpCallersTest {
 
             assertThat(layers.stream().flatMap(layer -> rig.client.get(layer, "a").stream()))
                     .extracting(Item::layer)
-                    .containsExactly("deleted", "dropped", "removed");
+                    .containsExactly("deleted", "dropped", "removed", "after", "before", "quit");
+            assertThat(rig.client.get("added", "a")).isEmpty();
         }
     }
 }

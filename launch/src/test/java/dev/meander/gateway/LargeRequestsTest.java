@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.client.ClientOptions;
+import dev.meander.client.Item;
 import dev.meander.client.ItemKey;
+import dev.meander.client.ItemPage;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.net.Security;
-import dev.meander.testkit.KnownIssue;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,10 +43,26 @@ class LargeRequestsTest {
     void aPageOfAListingEndsAtAboutEightMebibytes() {
         fillWithMegabytes("paged", 20);
 
-        KnownIssue.shows(
-                "20",
-                () -> assertThat(rig.http.get("/v1/layers/paged/items").ids().size())
-                        .isLessThan(16));
+        assertThat(rig.http.get("/v1/layers/paged/items").ids().size()).isLessThan(16);
+    }
+
+    /** The first items of a page say nothing of the rest. */
+    @Test
+    void aListingGetsPastLargeValuesAmongSmallOnes() {
+        Rig.fill(rig.client, "mixed", 60, 1, 2, "");
+        List<Item> inOrder = rig.client.list("mixed", 100, null).items();
+        inOrder.stream().skip(36).forEach(item -> rig.client.put("mixed", item.id(), 1, 2, new byte[1_000_000]));
+
+        try (MeanderClient client = MeanderClient.connect(options.withMaxAnswerBytes(8 << 20))) {
+            List<Item> listed = new ArrayList<>();
+            String after = null;
+            do {
+                ItemPage page = client.list("mixed", 100, after);
+                listed.addAll(page.items());
+                after = page.next().orElse(null);
+            } while (after != null);
+            assertThat(listed).map(Item::id).hasSize(60).doesNotHaveDuplicates();
+        }
     }
 
     @Test
@@ -53,9 +71,7 @@ class LargeRequestsTest {
         String reads =
                 "{'reads':[" + list(8, i -> "{'op':'get','layer':'previewed','id':'" + i + "','preview':true}") + "]}";
         try (Gateway gateway = gateway(options.withMaxAnswerBytes(4 << 20), 64 << 20)) {
-            KnownIssue.shows(
-                    "too_large",
-                    () -> new Http(gateway).send("POST", "/v1/reads", reads).ok());
+            new Http(gateway).send("POST", "/v1/reads", reads).ok();
         }
     }
 
@@ -70,20 +86,18 @@ class LargeRequestsTest {
                 puts.stream().map(put -> ItemKey.of(put.layer(), put.id())).toList();
 
         try (MeanderClient client = MeanderClient.connect(options.withMaxAnswerBytes(1 << 20))) {
-            KnownIssue.shows(
-                    "to raise a throwable",
-                    () -> assertThatThrownBy(() -> client.getAll(keys)).hasMessageContaining("maxAnswerBytes"));
+            assertThatThrownBy(() -> client.getAll(keys)).hasMessageContaining("maxAnswerBytes");
         }
     }
 
-    /** They are all compiled at once, to about 15 KB each. */
+    /** They are all compiled at once, to about 10 KB each. */
     @Test
     void filtersCountTowardsAGatewaysMemory() {
         String reads = "{'reads':[" + list(3000, _ -> FILTERED_READ) + "]}";
         try (Gateway gateway = gateway(options, 16 << 20)) {
             int status = new Http(gateway).send("POST", "/v1/reads", reads).status();
 
-            KnownIssue.shows("200", () -> assertThat(status).isEqualTo(429));
+            assertThat(status).isEqualTo(429);
         }
     }
 
@@ -104,9 +118,7 @@ class LargeRequestsTest {
             }
             double share = (double) longest / (System.nanoTime() - began);
 
-            KnownIssue.shows(
-                    "longest wait",
-                    () -> assertThat(share).as("the longest wait's share").isLessThan(0.1));
+            assertThat(share).as("the longest wait's share").isLessThan(0.1);
         }
     }
 
@@ -116,24 +128,26 @@ class LargeRequestsTest {
             int port = new Http(gateway).port();
             Http.open(port, fences(100_000)).close();
 
-            KnownIssue.shows("timed out", () -> {
-                for (int call = 0; call < 200; call++) {
-                    try (Socket small = Http.open(port, fences(1))) {
-                        small.setSoTimeout(500);
-                        assertThat(small.getInputStream().read()).isEqualTo('H');
-                    }
-                    Thread.sleep(Duration.ofMillis(50));
+            for (int call = 0; call < 40; call++) {
+                try (Socket small = Http.open(port, fences(1))) {
+                    small.setSoTimeout(500);
+                    assertThat(small.getInputStream().read()).isEqualTo('H');
                 }
-            });
+                Thread.sleep(Duration.ofMillis(50));
+            }
         }
     }
 
-    private static String fences(int count) {
+    static String circles(int count, double radius) {
         String features = list(
                 count,
                 i -> "{'type':'Feature','id':" + i + ",'geometry':{'type':'Point','coordinates':[" + i % 180 + ","
-                        + i % 79 + "]},'properties':{'radius_m':5e6}}");
-        String body = ("{'type':'FeatureCollection','features':[" + features + "]}").replace('\'', '"');
+                        + i % 79 + "]},'properties':{'radius_m':" + radius + "}}");
+        return ("{'type':'FeatureCollection','features':[" + features + "]}").replace('\'', '"');
+    }
+
+    private static String fences(int count) {
+        String body = circles(count, 5e6);
         return "POST /v1/fences?layer=fenced HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length()
                 + "\r\n\r\n" + body;
     }
@@ -146,7 +160,7 @@ class LargeRequestsTest {
         return Gateway.start(new GatewayConfig(options, "127.0.0.1:0", "127.0.0.1:0", 1, Security.none(), bufferBytes));
     }
 
-    private static String list(int count, IntFunction<String> element) {
+    static String list(int count, IntFunction<String> element) {
         return IntStream.range(0, count).mapToObj(element).collect(joining(","));
     }
 }

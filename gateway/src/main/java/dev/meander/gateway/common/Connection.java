@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A caller's connection, in either protocol. It reads no further while input is waiting its turn, counts the memory
+ * A caller's connection, in either protocol. It reads little further while input is waiting its turn, counts the memory
  * that it holds, answers what was asked before the caller closed its side, and drops a caller that stalls.
  */
 public abstract class Connection extends ChannelInboundHandlerAdapter {
@@ -34,6 +35,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private static final int CROWDED_IDLE_SECONDS = 3;
     /** How many times its bytes the densest input takes once it is decoded. */
     private static final int DECODED_GROWTH = 16;
+    /** So that a close is seen behind requests that wait their turn. */
+    private static final int READ_AHEAD_BYTES = 64 << 10;
 
     public final Worker worker;
     public final Channel channel;
@@ -165,6 +168,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             finish();
+        } else if (event instanceof SslCloseCompletionEvent) {
+            // Some clients keep their socket open until this has been answered.
+            hangUp.received(0);
         }
     }
 
@@ -192,7 +198,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
      * since a caller that keeps it busy would keep it stale.
      */
     public <T> CompletableFuture<T> change(GuardedClient client, Function<GuardedClient, CompletableFuture<T>> call) {
-        hangUp.watch();
         return isStale()
                 ? CompletableFuture.failedFuture(new MeanderException(
                         ErrorCode.UNAVAILABLE,
@@ -200,11 +205,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
                 : call.apply(client.abandoningChangesIf(hangUp));
     }
 
-    /** For long work, which then asks {@link #hasHungUp}. */
-    public final void watchForHangUp() {
-        hangUp.watch();
-    }
-
+    /** Whether long work for it may as well end. */
     public final boolean hasHungUp() {
         return !channel.isActive() || hangUp.getAsBoolean();
     }
@@ -249,7 +250,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         decodeMore();
         boolean drained = waiting.isEmpty() && !valve.hasInput();
-        channel.config().setAutoRead(drained && !inputEnded);
+        channel.config().setAutoRead(valve.inputBytes() <= READ_AHEAD_BYTES && !inputEnded);
+        hangUp.watch();
         if (inputEnded && drained && !busy()) {
             closeWhenSent();
         }
@@ -317,6 +319,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
     @CanIgnoreReturnValue
     public final ChannelFuture send(Object message) {
+        hangUp.answered();
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {

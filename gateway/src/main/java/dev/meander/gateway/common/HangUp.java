@@ -19,7 +19,11 @@ final class HangUp implements BooleanSupplier {
 
     private final Channel channel;
     private final BooleanSupplier working;
+    /** Since the caller last sent anything. */
     private int quietLooks;
+    /** Since it was last sent anything. It may say more while it waits, if only goodbye. */
+    private int unansweredLooks;
+
     private boolean watching;
     private boolean inputEnded;
 
@@ -30,12 +34,12 @@ final class HangUp implements BooleanSupplier {
 
     @Override
     public boolean getAsBoolean() {
-        return quietLooks >= LOOKS && isClosed();
+        return Math.max(quietLooks, unansweredLooks) >= LOOKS && isClosed();
     }
 
-    /** For when a change begins. */
+    /** For when any call may have begun: a write may wait behind it. */
     void watch() {
-        if (!watching) {
+        if (!watching && working.getAsBoolean()) {
             watching = true;
             var _ = channel.eventLoop().schedule(this::look, LOOK_MILLIS, MILLISECONDS);
         }
@@ -50,10 +54,19 @@ final class HangUp implements BooleanSupplier {
         }
     }
 
+    void answered() {
+        if (!isClosed()) {
+            unansweredLooks = 0;
+        }
+    }
+
     private void look() {
         watching = false;
-        if (working.getAsBoolean() && !isClosed()) {
-            quietLooks += channel.config().isAutoRead() ? 1 : 0;
+        if (working.getAsBoolean() && !isClosed() && Math.min(quietLooks, unansweredLooks) < LOOKS) {
+            if (channel.config().isAutoRead()) {
+                quietLooks++;
+                unansweredLooks++;
+            }
             watch();
         }
     }

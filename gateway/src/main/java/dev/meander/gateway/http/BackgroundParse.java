@@ -39,7 +39,6 @@ final class BackgroundParse {
             return;
         }
         BackgroundParse job = new BackgroundParse(exchange);
-        exchange.connection.watchForHangUp();
         var _ = CompletableFuture.supplyAsync(() -> job.inTurns(parse), Thread::startVirtualThread)
                 .thenAcceptAsync(
                         parsed -> {

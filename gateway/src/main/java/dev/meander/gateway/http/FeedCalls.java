@@ -2,8 +2,11 @@ package dev.meander.gateway.http;
 
 import static dev.meander.gateway.common.Errors.invalid;
 
+import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
+import dev.meander.client.Item;
+import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderException;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.json.ChangesJson;
@@ -19,6 +22,9 @@ final class FeedCalls {
 
     /** A longer wait is made of several, so that it ends soon after its caller has gone. */
     private static final Duration WAIT_STEP = Duration.ofSeconds(2);
+
+    /** What a change without an item takes in memory, beyond its names. */
+    private static final long REMOVAL_BYTES = 128;
 
     private FeedCalls() {}
 
@@ -68,14 +74,27 @@ final class FeedCalls {
                     if (!wait.isZero()) {
                         exchange.restartTiming();
                     }
-                    Bytes text = exchange.worker().scratch();
-                    new ChangesJson(text).add(page);
-                    exchange.reply(Exchange.JSON, text.take(exchange.connection.channel.alloc()));
+                    send(exchange, page);
                 })
                 .exceptionally(thrown -> {
                     exchange.fail(thrown);
                     return null;
                 });
+    }
+
+    private static void send(Exchange exchange, ChangePage page) {
+        exchange.reserve(page.changes().stream().mapToLong(FeedCalls::memoryOf).sum());
+        Bytes text = exchange.worker().scratch();
+        ChangesJson json = new ChangesJson(text);
+        json.begin();
+        new LongReply<>(exchange, Exchange.JSON, page.changes(), json::addListed, () -> json.end(page)).send(text);
+    }
+
+    private static long memoryOf(ItemChange change) {
+        Item item = change.item();
+        return item != null
+                ? item.memory()
+                : REMOVAL_BYTES + change.layer().length() + change.id().length();
     }
 
     private static Feed inArea(Target target, Feed feed) {

@@ -11,20 +11,27 @@ public final class ChangesJson {
 
     private final Bytes out;
     private final ItemsJson items;
+    private boolean anyListed;
 
     public ChangesJson(Bytes out) {
         this.out = out;
         this.items = new ItemsJson(WHOLE, out);
     }
 
-    public void add(ChangePage page) {
+    public void begin() {
         out.add("{\"changes\":[");
-        for (int i = 0; i < page.changes().size(); i++) {
-            if (i > 0) {
-                out.add(',');
-            }
-            add(page.changes().get(i));
+    }
+
+    /** Adds the next change of a page. */
+    public void addListed(ItemChange change) {
+        if (anyListed) {
+            out.add(',');
         }
+        anyListed = true;
+        add(change);
+    }
+
+    public void end(ChangePage page) {
         Strings.add(out.add("],\"cursor\":"), page.cursor());
         out.add(",\"more\":" + page.more()).add('}');
     }

@@ -34,6 +34,9 @@ import java.util.function.Consumer;
  */
 final class Snapshot {
     private static final long SETTLE_NANOS = 20_000_000;
+    /** What a row takes in memory beyond its bytes, until it is decoded. */
+    private static final long ROW_BYTES = 160;
+
     private static final LocateRequest COUNTS =
             LocateRequest.newBuilder().setCountItems(true).build();
 
@@ -120,8 +123,12 @@ final class Snapshot {
         RowPage.forEach(reply.getRows(), (name, row) -> {
             if (Rows.version(row, 0) <= position.getSnapshot().getVersion()) {
                 rows.put(new Version(name, Rows.version(row, 0)), row);
+                scope.hold(ROW_BYTES + row.length);
             }
         });
+        if (scope.hasEnded()) {
+            return;
+        }
         Runnable give = () -> {
             FeedPosition.Snapshot.Builder at =
                     position.getSnapshotBuilder().setRange(reply.getRange()).setIndex(reply.getIndex());

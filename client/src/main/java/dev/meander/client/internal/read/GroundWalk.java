@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -51,6 +50,7 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
     private final Runnable onEnd;
     private final ArrayDeque<Stretch> waiting = new ArrayDeque<>();
     private final List<Stretch> begun = new ArrayList<>();
+    private boolean onePage;
 
     /**
      * @param question which items are wanted
@@ -76,11 +76,8 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
     /** Reads only the span's next page. {@code before} is the reply that ended where it starts, if any. */
     public static void readPage(
             Scope scope, ScanRequest question, Span span, ScanReply before, Consumer<ScanReply> then) {
-        AtomicInteger room = new AtomicInteger(1);
-        GroundWalk walk = new GroundWalk(scope, question, room::get, () -> {}, page -> {
-            room.set(0);
-            then.accept(page);
-        });
+        GroundWalk walk = new GroundWalk(scope, question, () -> 1, () -> {}, then);
+        walk.onePage = true;
         walk.waiting.add(new Stretch(span, before));
         walk.resume();
     }
@@ -141,6 +138,11 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
         }
         cluster.outages.served(stretch.span.start());
         progressed(true);
+        if (onePage) {
+            // Its alarm or a hedge would keep the caller's page in memory, after that has ceased to be counted.
+            cancel(other -> true);
+            end();
+        }
         onPage.accept(reply);
     }
 

@@ -80,7 +80,11 @@ public final class MultiGet extends Operation {
         this.onResults = onResults;
         names.forEach(name -> results.put(name, OPEN));
         open = results.size();
-        scope.onRelease(() -> parts.forEach(part -> part.end(() -> {})));
+        scope.onRelease(() -> {
+            parts.forEach(part -> part.end(() -> {}));
+            // Requests that are still on their way keep this object, which is no longer counted.
+            results.clear();
+        });
     }
 
     static long memoryOf(ItemName name) {
