@@ -1,5 +1,6 @@
 package dev.meander.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.net.Security;
+import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,19 +125,47 @@ class LargeRequestsTest {
     }
 
     @Test
-    void theFencesOfACallerThatHasGoneHoldUpNoOthers() throws Exception {
+    void manyWideFencesHoldUpNoOthers() throws Exception {
         try (Gateway gateway = gateway(options, 1 << 30)) {
             int port = new Http(gateway).port();
-            Http.open(port, fences(100_000)).close();
+            long _ = nanosToWatchOneFence(port);
+            long began = System.nanoTime();
+            long longest = 0;
 
-            for (int call = 0; call < 40; call++) {
-                try (Socket small = Http.open(port, fences(1))) {
-                    small.setSoTimeout(500);
-                    assertThat(small.getInputStream().read()).isEqualTo('H');
+            try (Socket large = Http.open(port, fences(100_000))) {
+                while (large.getInputStream().available() == 0) {
+                    longest = Math.max(longest, nanosToWatchOneFence(port));
+                    Thread.sleep(Duration.ofMillis(20));
                 }
-                Thread.sleep(Duration.ofMillis(50));
             }
+
+            assertThat((double) longest / (System.nanoTime() - began))
+                    .as("the longest wait's share")
+                    .isLessThan(0.3);
         }
+    }
+
+    @Test
+    void theFencesOfACallerThatHasGoneAreNotBuilt() throws Exception {
+        try (Gateway gateway = gateway(options, 1 << 30)) {
+            Http http = new Http(gateway);
+            try (Socket large = Http.open(http.port(), fences(200_000))) {
+                Rig.await("the building has begun", () -> http.metric("meander_gateway_held_bytes") > 80e6);
+                large.setSoLinger(true, 0);
+            }
+
+            Rig.await("the call has ended", () -> http.metric("meander_gateway_held_bytes") < 1e6);
+            assertThat(http.get("/metrics").body().lines())
+                    .anyMatch(line -> line.matches(".*fences.*unavailable.* 1(\\.0)?"));
+        }
+    }
+
+    private static long nanosToWatchOneFence(int port) throws IOException {
+        long began = System.nanoTime();
+        try (Socket small = Http.open(port, fences(1))) {
+            assertThat(small.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+        }
+        return System.nanoTime() - began;
     }
 
     static String circles(int count, double radius) {

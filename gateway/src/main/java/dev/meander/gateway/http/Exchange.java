@@ -397,6 +397,7 @@ final class Exchange {
         answered = true;
         body = null;
         target = null;
+        onWake = null;
         if (gzip != null) {
             gzip.discard();
             gzip = null;

@@ -35,6 +35,8 @@ final class ManyReads {
 
     /** What a read takes in memory until it has a result. */
     private static final int READ_BYTES = 400;
+    /** Then the rest are refused too, since each may read megabytes before it is. */
+    private static final int MAX_REFUSALS = 64;
 
     private record Get(ItemCalls.Asked asked, Result result) {}
 
@@ -45,6 +47,9 @@ final class ManyReads {
     private final List<Supplier<CompletableFuture<Void>>> calls = new ArrayList<>();
     private long bytes;
     private int failed;
+    /** How many more of its searches have been refused as overloaded than answered. */
+    private int refusals;
+
     private boolean ended;
 
     private ManyReads(Exchange exchange) {
@@ -101,7 +106,7 @@ final class ManyReads {
                     Search search = SearchCalls.matching(allowed(target), SearchCalls.boxOrCircle(target));
                     target.refuseOthers();
                     result.conditionMemory = search.conditionMemory();
-                    calls.add(() -> result.await(client.count(search), count -> result.add(Json.count(count))));
+                    calls.add(() -> result.await(() -> client.count(search), count -> result.add(Json.count(count))));
                 }
                 default -> throw Errors.invalid("op must be get, near, box or count, not " + Errors.quote(op));
             }
@@ -126,7 +131,11 @@ final class ManyReads {
         calls.add(() -> exchange.worker()
                 .reads()
                 .run(
-                        () -> result.await(client.search(asked.search()), answer -> encode(answer, asked, result)),
+                        () -> {
+                            checkRoom(0);
+                            return result.await(
+                                    () -> client.search(asked.search()), answer -> encode(answer, asked, result));
+                        },
                         _ -> result.size));
     }
 
@@ -205,12 +214,20 @@ final class ManyReads {
         long size;
         long conditionMemory;
 
-        <T> CompletableFuture<Void> await(CompletableFuture<T> read, Consumer<T> show) {
-            return read.handle((value, thrown) -> {
+        <T> CompletableFuture<Void> await(Supplier<CompletableFuture<T>> read, Consumer<T> show) {
+            if (refusals >= MAX_REFUSALS) {
+                fail(new MeanderException(
+                        ErrorCode.OVERLOADED, "most of this request's searches have been refused", false));
+                return CompletableFuture.completedFuture(null);
+            }
+            return read.get().handle((value, thrown) -> {
                 if (thrown == null) {
+                    refusals--;
                     show.accept(value);
                 } else {
-                    fail(Errors.of(thrown));
+                    MeanderException error = Errors.of(thrown);
+                    refusals += error.code() == ErrorCode.OVERLOADED ? 1 : 0;
+                    fail(error);
                 }
                 return null;
             });

@@ -30,6 +30,9 @@ public abstract class Operation {
     public final void resume() {
         if (!hasEnded()) {
             advance();
+        } else {
+            // Its alarm would keep in memory what the call no longer counts.
+            end();
         }
     }
 

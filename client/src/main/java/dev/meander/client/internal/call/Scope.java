@@ -285,7 +285,10 @@ public final class Scope {
             if (nameBytes > 0) {
                 group.usage.nameBytes.addAndGet(-nameBytes);
             }
-            releaseTables.run();
+            Runnable tasks = releaseTables;
+            // They lead to what the call has held, and a stream's reader may keep this scope.
+            releaseTables = () -> {};
+            tasks.run();
         }
     }
 
