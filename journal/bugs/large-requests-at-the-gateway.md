@@ -1,13 +1,24 @@
-# Large requests exhaust or hold up a gateway
+# Large requests exhausted or held up a gateway
 
-These are open, and no fix has been tried. Models testing the gateway, the clients and grants found them. The causes come from reading. `LargeRequestsTest` has an expected failure for each but the last.
+**Found by** models testing the gateway, the clients, the feed and grants. Every request was within the documented limits.
 
-| How it showed | Cause |
-|---|---|
-| Four batches with long filters ran a heap of 500 MB out of memory | Every filter is compiled before any call starts, to about 15 KB, and only the body is counted. |
-| 24 listings of 10,000 items with fields did so with 600 MB | Only values are counted, not ids or decoded fields. |
-| One request of 10,000 filtered reads held a thread for 3 to 11 s | They are parsed in one turn, before any right is checked. |
-| 400,000 wide fences shut other callers' fences out | A thread builds one call's fences at a time, before rights are checked, and goes on after the caller has gone. |
-| A listing's first page had 30 MiB | It reads 32 items to learn their size, and keeps them all. |
-| 120 previews of 1 MiB were refused as too large | The whole values are held before they are cut. |
-| 200 nearest searches over values of 1 MiB ended a gateway of 300 MB, in one try of ten | Not traced. This was taken for fixed, and showed when old cases were run again on a busy machine. It shows as often on 0.5.0. |
+| How it showed | Cause | Fix |
+|---|---|---|
+| Four batches with long filters ran a heap of 500 MB out of memory | Every filter was compiled before any call started, and only the body was counted. | Filters are counted as they are compiled. They lost an object for each comparison and a copy of their bytes, so that one such batch still fits. |
+| 24 listings or gets of 10,000 items with fields did so with 600 MB | Only values were counted. | `Item.memory` is the one measure for gets, listings, feeds and watches. Names count too. |
+| One page of changes with zero bytes for values did so with 300 MB | JSON is six times as long, and was encoded whole before room was asked for. | Pages are encoded as the caller reads them (`LongReply`). |
+| 60 snapshots at once did so with 512 MB, and 24 watches of large values with 300 MB | A call that had ended was no longer counted, but its alarm, its open requests or its idle connection kept its rows. | Each of those lets go. A snapshot's undecoded rows are counted. |
+| 200 nearest searches over values of 1 MiB did so with 300 MB, in one try of ten | From reading: replies of 7 MiB that waited for a witness were counted nowhere. No heap of a failing run was examined. | They may take an eighth of `maxAnswerBytes`. Past that a reply is dropped, and asked for again under a new lease. |
+| One request of 10,000 filtered reads held a thread for 3 to 11 s, and 400,000 wide fences shut others' fences out | Each was parsed without a break, before rights were checked, and also for a caller that had gone. | Reads and fences check rights first. Large bodies are parsed on virtual threads that take turns (`BackgroundParse`). |
+| A listing's first page had 30 MiB | It read 32 items to learn their size, and kept all that it read. | It first reads only what is sure to fit, and gives up a later read that turns out too large. |
+| 120 previews of 1 MiB were refused as too large | The whole values were held before they were cut. | Each is cut as it comes. |
+| Twelve requests of 10,000 large searches ran for two minutes | Each search read megabytes, was refused for memory, and made way for the next. | Once 64 more have been refused than answered, the rest are refused unread. |
+
+**Not built.** A parser that can stop and go on would spare the threads, but each of three readers and the index of fences would have become a state machine.
+
+**Cost.** Pages and many reads of over 128 KiB come in chunks, without `Content-Length`. A listing with values takes one more round trip for limits from 9 to 32, and from 265 to about 1,000. Speed was not measured.
+
+**Left.** Unpacking a body and sorting the cells of fences are still one step each. A batch's rights for its layers are checked after it has been parsed.
+
+**Tests.** `LargeRequestsTest`, `WitnessTest`, and `SmallHeapTest`, which drives each kind of call at its limits against a heap of 300 MB. The old test of fences allowed 500 ms for each small call, and still failed after the fix. Its successor
+leaves out the first call, which starts the cluster's recording, and compares the longest wait with the time that the large call takes.

@@ -2,6 +2,7 @@ package dev.meander.gateway;
 
 import static dev.meander.gateway.LargeRequestsTest.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -177,10 +178,17 @@ class SmallHeapTest {
                 "ZREM none " + members)) {
             together(
                     8,
-                    () -> assertThat(Http.raw(redisPort, command + "\r\n"))
+                    () -> assertThat(Http.raw(redisPort, encoded(command)))
                             .endsWith("\r\n")
                             .doesNotContain("Memory", "the gateway failed"));
         }
+    }
+
+    private static String encoded(String command) {
+        List<String> words = List.of(command.split(" ", -1));
+        return words.stream()
+                .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
+                .collect(joining("", "*" + words.size() + "\r\n", ""));
     }
 
     private static String many(String name, int count, IntFunction<String> element) {

@@ -139,7 +139,7 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
         cluster.outages.served(stretch.span.start());
         progressed(true);
         if (onePage) {
-            // Its alarm or a hedge would keep the caller's page in memory, after that has ceased to be counted.
+            // Its alarm would keep the caller's page in memory, after that has ceased to be counted.
             cancel(other -> true);
             end();
         }
