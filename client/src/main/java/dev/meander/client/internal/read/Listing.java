@@ -128,7 +128,7 @@ public final class Listing {
         scope.onRelease(() -> part.end(() -> {}));
         UnaryOperator<Item> weigh = item -> {
             readMemory += item.memory();
-            if (read > 0 && readMemory > 2 * maxMemory) {
+            if (readMemory > 2 * maxMemory && read > 0) {
                 // These are far larger than the first, and are left to the next page.
                 part.end(this::finish);
             }
