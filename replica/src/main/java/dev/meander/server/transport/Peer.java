@@ -55,6 +55,11 @@ final class Peer implements Quiescence.Peer {
     private int lateTicks;
     private long lateUntilTick;
 
+    /** The first and the last of the latest round trips, if each of those took over a beat. */
+    private long firstSlowTick = NEVER;
+
+    private long lastSlowTick = NEVER;
+
     Peer(long node, TickIntervals intervals, RandomGenerator random) {
         this.node = node;
         this.intervals = intervals;
@@ -126,6 +131,7 @@ final class Peer implements Quiescence.Peer {
         if (boot == incoming.getBoot()) {
             noteLateness(tick);
         }
+        noteRoundTrip(echoNanos, incoming.getHeldNanos(), nowNanos, tick);
         boot = incoming.getBoot();
         clockNanos = incoming.getSentNanos();
         heardNanos = nowNanos;
@@ -138,6 +144,20 @@ final class Peer implements Quiescence.Peer {
         stopping = incoming.getStopping();
         diskSlow = incoming.getDiskSlow();
         logHangs = incoming.getLogHangs();
+    }
+
+    /** Whether round trips to it keep taking over a beat. The batches that a pause has held up come together, and do not count. */
+    boolean isDistant() {
+        return lastSlowTick - firstSlowTick > intervals.beat();
+    }
+
+    private void noteRoundTrip(long echoNanos, long heldNanos, long nowNanos, long tick) {
+        long beatNanos = intervals.beat() * intervals.tickNanos();
+        // The two clocks differ in rate, so an echo that was held for long says little.
+        if (echoNanos != 0 && heldNanos < 2 * beatNanos) {
+            lastSlowTick = nowNanos - echoNanos - heldNanos > beatNanos ? tick : NEVER;
+            firstSlowTick = firstSlowTick == NEVER ? lastSlowTick : Math.min(firstSlowTick, lastSlowTick);
+        }
     }
 
     private void noteLateness(long tick) {

@@ -66,6 +66,7 @@ public final class Peers {
     private long failedNanos = Peer.NEVER;
 
     private boolean catchingUp;
+    private boolean distant;
 
     private long ticks;
 
@@ -218,6 +219,11 @@ public final class Peers {
         return starvation.isStraggling();
     }
 
+    /** Whether this server's round trips to all its peers are slow. */
+    public boolean isDistant() {
+        return distant;
+    }
+
     /** Whether the node is in touch, has room and means to stay. A stuck disk gains nothing from a slow one. */
     public boolean canLead(long node) {
         Peer peer = peers.get(node);
@@ -277,19 +283,30 @@ public final class Peers {
 
     private void watchStarvation(long nowNanos) {
         boolean was = starvation.isStraggling();
+        distant = isDistantFromAll();
         starvation.tick(
                 nowNanos,
                 host.isImporting(),
+                distant,
                 peers.values().stream().anyMatch(this::isAsideFirst),
                 peers.values().stream()
                         .filter(peer -> peer.node != services.node() && (isInTouch(peer) || peer.isShared(ticks)))
                         .mapToLong(peer -> canLead(peer.node) ? peer.delayNanos : Starvation.MAX_DELAY_NANOS));
         if (starvation.isStraggling() && !was) {
             failedNanos = nowNanos;
-            LOG.warn("this server is being kept from running: it gives up its leads and leases until that ends");
+            LOG.warn(
+                    "this server is being kept from running, or its network is slow: it gives up its leads and leases until that ends");
         } else if (was && !starvation.isStraggling()) {
             LOG.info("this server takes leads and leases again");
         }
+    }
+
+    /** One slow link may be the other server's fault. */
+    private boolean isDistantFromAll() {
+        List<Peer> heard = peers.values().stream()
+                .filter(peer -> peer.node != services.node() && peer.isShared(ticks) && isInTouch(peer))
+                .toList();
+        return heard.size() > 1 && heard.stream().allMatch(Peer::isDistant);
     }
 
     /** Of two that stepped aside before either heard of the other, the one with the lower id stays there. */

@@ -4,11 +4,14 @@ import dev.meander.protocol.Loop;
 import java.util.stream.LongStream;
 
 /**
- * Says whether this server is a <em>straggler</em>: its machine keeps it from running, far more than its peers' do. A
+ * Says whether this server is a <em>straggler</em>: its machine or its network holds it up, far more than its peers' do. A
  * straggler leads nothing and holds no lease, so no write waits for it.
  *
  * <p>The measure is its <em>delay</em>: for how long in one pass the loop had work and no processor. So a server that is
- * merely overloaded is no straggler. Stepping aside gives the peers more work, so none does it while a quarter of them
+ * merely overloaded is no straggler. One whose loop is on time, and whose round trips to all peers are slow, has the
+ * greatest delay: a lease runs from the asking, and would be over when it came.
+ *
+ * <p>Stepping aside gives the peers more work, so none does it while a quarter of them
  * are late or unfit, or while one of them is aside. Nothing's safety rests on it.
  */
 final class Starvation {
@@ -51,11 +54,11 @@ final class Starvation {
     }
 
     /** It is {@code needed} if another straggler has the better right to be aside. */
-    void tick(long nowNanos, boolean importing, boolean needed, LongStream peerDelays) {
+    void tick(long nowNanos, boolean importing, boolean distant, boolean needed, LongStream peerDelays) {
         long late = nowNanos - lastNanos - tickNanos;
         lateNanos = smoothed(lateNanos, late);
         if (late < PUNCTUAL_NANOS) {
-            add(0);
+            add(distant ? MAX_DELAY_NANOS : 0);
         } else {
             // A loop does not sleep while it has a task.
             long beganNanos = loop.nanos();

@@ -16,6 +16,8 @@
  *   <li><b>A server gets too little processor time.</b> It is a <em>straggler</em> if its loop has work and no
  *       processor for five times as long as those of three quarters of its peers ({@code Starvation}). It hands over the
  *       ranges that it leads, and gets no leases. Of servers that share a range, only one does so at a time.
+ *   <li><b>A server's packets all come late.</b> It is a straggler too, once its round trips to all peers keep taking
+ *       over 0.3 s.
  *   <li><b>One link is broken, and both servers run.</b> The caller pings the other server through third ones. If one
  *       of those gets an answer, it passes the calls on until the direct link works again ({@code Detour},
  *       {@code Relay}). Homes do so on their way to the ground, and servers for their reports to the control range

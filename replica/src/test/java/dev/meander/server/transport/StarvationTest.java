@@ -112,7 +112,8 @@ class StarvationTest implements Loop {
         for (int i = 0; i < ticks; i++) {
             now = Math.max(now, ticked + 100 * MS + passNanos);
             ticked = now;
-            starvation.tick(now, importing, needed, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
+            starvation.tick(
+                    now, importing, false, needed, LongStream.of(peerDelaysMs).map(delay -> delay * MS));
         }
         return starvation.isStraggling();
     }

@@ -114,6 +114,9 @@ public final class Leadership {
     private long reviewedGeneration;
     private boolean reviewDue;
 
+    /** Its server has wanted to give up its leads, and this one had a successor. */
+    private boolean offered;
+
     Leadership(Replica replica, ReplicaHost.Parts parts, long electedNanos) {
         this.replica = replica;
         this.host = parts.host();
@@ -418,9 +421,19 @@ public final class Leadership {
             // Behind a write that cannot commit, no move can end or be called off. So even a leaving voter will do.
             var _ = handOver(0) || handOver(0, 0);
         } else if (peers.shouldHandOver()) {
-            handOver(0);
+            giveUpLead();
         } else if (mayRebalance()) {
             split(splitPolicy.choose(nowNanos, grantor.readMicros(nowNanos)));
+        }
+    }
+
+    /** A transfer takes a round trip, and has one election's time. Where that is too short, the others must elect. */
+    private void giveUpLead() {
+        boolean timedOut = offered && !raft.transferring();
+        offered = handOver(0);
+        if (timedOut && offered && peers.isStraggling() && peers.isDistant()) {
+            raft.stepDown();
+            replica.wake();
         }
     }
 

@@ -1,0 +1,20 @@
+# One server with a slow network failed half of all searches
+
+**Found by** a model testing the core, which delayed one server's packets by 0.7 s each way. 0.5.0 has it too.
+
+**How it showed.** On three servers, 1,392 of 2,880 searches and 1,743 of 4,724 writes and gets failed, for as long as the delay lasted. Dropping all that server's packets failed none.
+
+**Cause.** A server was judged by its silence alone, and late batches still come every 0.3 s. So it kept its leads. But a lease runs from the asking, and each of its grants was over when it came. Not even the two sound replicas could answer.
+
+**Fix.** A server whose loop is on time, and whose round trips to all its peers keep taking over a beat, is a [straggler](../stragglers.md). It hands over its leads and gets no leases. The rules for stragglers already keep
+all servers in place when all are slow. A transfer of the lead takes a round trip and has one election's time, so where it runs out, such a server steps down and the others elect.
+
+**Wrong turns.** We first took `SimNetwork.lag` to set a delay, where it adds one. Our ramp to 0.7 s was one to 7 s. That is how we saw that transfers alone are not enough: one home stayed on the late server for 14 s.
+
+**Cost.** A server that is over 0.3 s from all others leads nothing, and answers no search.
+
+**What is left.**
+- A delay that rises to seconds at once can refuse a few writes with "no majority" in its first seconds: 3 of 120 in the simulator. The late server's homes judge the ground by their own slow calls.
+- Only one server of a range steps aside, and none while a quarter of its peers are unfit. So a slow network for a whole zone is not covered.
+
+**Test.** `SlowNetworkScenarioTest`. Without the fix, six servers failed 864 calls in 44 s.
