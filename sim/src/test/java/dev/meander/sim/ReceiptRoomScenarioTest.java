@@ -54,6 +54,15 @@ class ReceiptRoomScenarioTest {
     }
 
     @Test
+    void oneLayersBulkyReceiptsLeaveRoomForAnothers() {
+        IntStream.rangeClosed(1, CLIENTS).forEach(client -> add("shops", client, 0));
+        assertThat(add("bikes", 1, 0)).isEqualTo(ITEMS);
+
+        assertThat(add("bikes", 2, 0)).isPositive();
+        assertThat(add("shops", CLIENTS + 1, 0)).isZero();
+    }
+
+    @Test
     void oneLayersFarStampsAreBoundedAndLeaveRoomForOtherWrites() {
         long saved = IntStream.rangeClosed(1, CLIENTS)
                 .mapToLong(client -> add("shops", client, YEARS_MICROS))

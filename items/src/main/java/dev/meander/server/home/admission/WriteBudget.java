@@ -1,6 +1,8 @@
 package dev.meander.server.home.admission;
 
 import dev.meander.server.config.Heap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Bounds the memory of one server's writes in progress. Writes for a queue that is late may fill only half of it, so
@@ -18,6 +20,7 @@ public final class WriteBudget {
     private long bytes;
     private long pendingBytes;
     private long requestBytes;
+    private Map<String, Long> receiptBytesByLayer = new HashMap<>();
     private long receiptBytes;
     private long reservedReceiptBytes;
 
@@ -34,15 +37,20 @@ public final class WriteBudget {
     }
 
     /** Of the bulky rows of all homes on this server. */
-    public void setReceiptBytes(long receiptBytes) {
-        this.receiptBytes = receiptBytes;
+    public void setReceiptBytes(Map<String, Long> byLayer) {
+        receiptBytesByLayer = byLayer;
+        receiptBytes = byLayer.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** False if there is no room for so many more. */
-    public boolean reserveReceipts(long more) {
-        boolean fits = more == 0 || receiptBytes + reservedReceiptBytes + more <= maxReceiptBytes;
-        reservedReceiptBytes += fits ? more : 0;
-        return fits;
+    /** False if there is no room for so many more. The last eighth is only for layers that have a 256th at most. */
+    public boolean reserveReceipts(String layer, long more) {
+        boolean hasLittle = receiptBytesByLayer.getOrDefault(layer, 0L) + more <= maxReceiptBytes / 256;
+        if (receiptBytes + reservedReceiptBytes + more > (hasLittle ? maxReceiptBytes : maxReceiptBytes / 8 * 7)) {
+            return false;
+        }
+        reservedReceiptBytes += more;
+        receiptBytesByLayer.merge(layer, more, Long::sum);
+        return true;
     }
 
     /** They count as stored until the homes are next counted. */

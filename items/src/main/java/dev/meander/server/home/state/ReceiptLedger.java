@@ -4,6 +4,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.wire.Write;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -45,13 +46,13 @@ public final class ReceiptLedger {
         }
     }
 
-    private final Tally bulky = new Tally();
+    private final Map<String, Tally> bulkyByLayer = new HashMap<>();
     private final Tally ahead = new Tally();
     private final Map<String, Tally> aheadByLayer = new HashMap<>();
     private long forgotten;
 
-    public long bulkyBytes() {
-        return bulky.bytes;
+    public void addBulkyBytesTo(Map<String, Long> byLayer) {
+        bulkyByLayer.forEach((layer, tally) -> byLayer.merge(layer, tally.bytes, Long::sum));
     }
 
     public long aheadBytes() {
@@ -85,13 +86,14 @@ public final class ReceiptLedger {
     }
 
     private void count(ItemName name, HomeRow row, long sign) {
-        boolean isBulky = ordinaryBytes(row) > BULKY_BYTES;
+        Tally bulky =
+                ordinaryBytes(row) > BULKY_BYTES ? bulkyByLayer.computeIfAbsent(name.layer(), _ -> new Tally()) : null;
         for (Receipt receipt : row.receipts()) {
             long period = Receipt.lapse(receipt.stamp(), receipt.version()) >> PERIOD_BITS;
             if (receipt.isAhead() && receipt.outlasts(forgotten)) {
                 ahead.add(period, sign * receipt.bytes());
                 aheadByLayer.computeIfAbsent(name.layer(), _ -> new Tally()).add(period, sign * receipt.bytes());
-            } else if (isBulky && receipt.outlasts(forgotten)) {
+            } else if (bulky != null && receipt.outlasts(forgotten)) {
                 bulky.add(period, sign * receipt.bytes());
             }
         }
@@ -108,9 +110,10 @@ public final class ReceiptLedger {
     /** The home has forgotten its receipts up to this version. */
     void forget(long version) {
         forgotten = version;
-        bulky.forget(version >> PERIOD_BITS);
         ahead.forget(version >> PERIOD_BITS);
-        aheadByLayer.values().forEach(tally -> tally.forget(version >> PERIOD_BITS));
-        aheadByLayer.values().removeIf(tally -> tally.bytes == 0);
+        for (Map<String, Tally> byLayer : List.of(bulkyByLayer, aheadByLayer)) {
+            byLayer.values().forEach(tally -> tally.forget(version >> PERIOD_BITS));
+            byLayer.values().removeIf(tally -> tally.bytes == 0);
+        }
     }
 }

@@ -38,7 +38,7 @@ final class ReceiptRoom {
                         || ledger.aheadBytes(name.layer()) + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
             return refusal("too many writes have stamps that are ahead of the servers' clock");
         }
-        if (!budget.reserveReceipts(growth.bulky())) {
+        if (growth.bulky() > 0 && !budget.reserveReceipts(name.layer(), growth.bulky())) {
             return refusal("the server has no room for more receipts of items that many clients have lately written");
         }
         reservedAhead = ahead;

@@ -25,6 +25,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,10 +112,10 @@ public final class WriteService {
             }
         }
         long pendingBytes = 0;
-        long receiptBytes = 0;
+        Map<String, Long> receiptBytes = new HashMap<>();
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             pendingBytes += home.state().pendingBytes();
-            receiptBytes += ((HomeState) home.state()).ledger().bulkyBytes();
+            ((HomeState) home.state()).ledger().addBulkyBytesTo(receiptBytes);
             reads.sweepTombstones(home);
             HomeLeader leader = leaderOf(home);
             if (leader != null) {
