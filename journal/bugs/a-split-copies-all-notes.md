@@ -10,6 +10,6 @@ A load of the whole range had the same fault: it read the notes again though the
 **Fix.** The notes are in memory once. A split lets go of each old page as it has copied it, and lends the new pages to the checkpoint (`Changes.lendRow`). A load keeps the notes that are there, and two reads that overlap share their pages.
 No format changes, so a folder that the bug left opens.
 
-**Cost.** None. Lent pages still count as changed rows, so the server's writes wait until the checkpoint has saved them. Otherwise a second split could copy pages that the checkpoint still holds.
+**Cost.** None, but such a split is still slow: 1.5 GB of notes hold up the loop for 1.7 s. Lent pages still count as changed rows, so the server's writes wait until the checkpoint has saved them. Otherwise a second split could copy pages that the checkpoint still holds.
 
 **Test.** `GroundLimitsTest.notesThatFitTheHeapOnlyOnceAreSplit` and `notesThatFitTheHeapOnlyOnceAreOpenedAndLoaded`, each with 72 MB of notes in a heap of 128 MB.

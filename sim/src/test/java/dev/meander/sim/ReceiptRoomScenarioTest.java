@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many clients add to the same items of one home. Each add leaves a receipt with all its item's fields. */
 class ReceiptRoomScenarioTest {
@@ -70,6 +72,18 @@ class ReceiptRoomScenarioTest {
         assertThat(saved * FIELDS.size()).isBetween(128L << 10, 256L << 10);
         assertThat(add("bikes", 1, YEARS_MICROS)).isEqualTo(ITEMS);
         assertThat(add("shops", CLIENTS + 1, 0)).isEqualTo(ITEMS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, YEARS_MICROS})
+    void aRestartMakesNoRoom(long aheadMicros) {
+        IntStream.rangeClosed(1, CLIENTS).forEach(client -> add("shops", client, aheadMicros));
+        stage.world.runFor(2 * SECONDS);
+        stage.cluster.machines.forEach(machine -> machine.stop(true));
+        stage.cluster.machines.forEach(machine -> machine.start());
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(add("shops", CLIENTS + 1, aheadMicros)).isZero();
     }
 
     /** Gives how many were saved. */

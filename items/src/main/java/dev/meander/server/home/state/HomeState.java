@@ -124,6 +124,7 @@ public final class HomeState implements RangeState {
         this.expiring = meta.getExpiring();
         this.time = meta.getTime();
         this.forgotten = meta.getForgotten();
+        meta.getReceiptCountsList().forEach(ledger::restore);
         ledger.forget(forgotten);
         this.inserts = new InsertReceipts(meta);
         this.cuts = new LayerCuts(meta);
@@ -713,6 +714,11 @@ public final class HomeState implements RangeState {
                 .addAllPending(pending.toWire())
                 .addAllInserts(inserts.all())
                 .build();
+    }
+
+    @Override
+    public RangeMeta withUnreplicated(RangeMeta meta) {
+        return ledger.describe(meta.toBuilder()).build();
     }
 
     @Override

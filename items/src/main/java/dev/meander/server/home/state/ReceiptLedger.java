@@ -2,6 +2,8 @@ package dev.meander.server.home.state;
 
 import dev.meander.protocol.ItemName;
 import dev.meander.server.home.state.HomeRow.Receipt;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.ReceiptCount;
 import dev.meander.wire.Write;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.TreeMap;
 /**
  * Counts those receipts of a home that nothing else bounds, whether their rows are in memory or not: the ones in a
  * <em>bulky</em> row, which has gathered many, and the ones whose stamps are <em>ahead</em> of the clock, which may last for any
- * time. It guides the leader's admission, and is neither replicated nor saved, so it knows only of what this replica has applied.
+ * time. It guides the leader's admission, and is saved but not replicated, so it knows only of what this replica has applied.
  */
 public final class ReceiptLedger {
     /** Room for one add to an item with the largest fields, or for the puts of 80 clients. */
@@ -50,6 +52,23 @@ public final class ReceiptLedger {
     private final Tally ahead = new Tally();
     private final Map<String, Tally> aheadByLayer = new HashMap<>();
     private long forgotten;
+
+    void restore(ReceiptCount saved) {
+        Tally tally =
+                (saved.getAhead() ? aheadByLayer : bulkyByLayer).computeIfAbsent(saved.getLayer(), _ -> new Tally());
+        saved.getBytesByPeriodMap().forEach(tally::add);
+        if (saved.getAhead()) {
+            saved.getBytesByPeriodMap().forEach(ahead::add);
+        }
+    }
+
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        bulkyByLayer.forEach(
+                (layer, tally) -> meta.addReceiptCountsBuilder().setLayer(layer).putAllBytesByPeriod(tally.byPeriod));
+        aheadByLayer.forEach((layer, tally) ->
+                meta.addReceiptCountsBuilder().setLayer(layer).setAhead(true).putAllBytesByPeriod(tally.byPeriod));
+        return meta;
+    }
 
     public void addBulkyBytesTo(Map<String, Long> byLayer) {
         bulkyByLayer.forEach((layer, tally) -> byLayer.merge(layer, tally.bytes, Long::sum));

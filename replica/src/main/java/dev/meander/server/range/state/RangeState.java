@@ -105,6 +105,11 @@ public interface RangeState {
 
     RangeMeta meta();
 
+    /** Adds what only this replica's own checkpoint keeps. */
+    default RangeMeta withUnreplicated(RangeMeta meta) {
+        return meta;
+    }
+
     /** For a new leader. A state that keeps them forgets in time however often the leader changes. */
     default Retention.Samples retentionSamples() {
         return new Retention.Samples();

@@ -391,6 +391,11 @@ public final class Persistence implements ReplicaHost.Store {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
                 ReplicaRecord record = pending.withoutOld(replica.record(), changes);
+                if (services.version().current() >= Protocol.SINCE_0_6) {
+                    record = record.toBuilder()
+                            .setMeta(replica.state().withUnreplicated(record.getMeta()))
+                            .build();
+                }
                 changes.putRecord(replica.id(), isUpgraded() ? entries.withoutEntries(record, changes) : record);
                 long index = replica.applied();
                 callbacks.add(replica.state().checkpointed());
