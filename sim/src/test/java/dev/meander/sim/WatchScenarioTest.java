@@ -351,12 +351,34 @@ class WatchScenarioTest {
     }
 
     @Test
+    void aLargeValueCountsOnceForAllTheWatchesThatGetIt() {
+        Stage stage = new Stage(11, 3, Map.of());
+        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(8 << 20));
+        Watch same = Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5));
+        List<Pages<WatchPage>> late =
+                Stream.generate(() -> small.client.watch(same)).limit(100).toList();
+        late.forEach(pages -> next(stage, pages));
+        stage.world.runFor(3 * SECONDS);
+
+        stage.client.writeNow(new Edit(bike(0), PARIS, 300_000, Change.Condition.NONE));
+        stage.world.runFor(2 * SECONDS);
+
+        for (Pages<WatchPage> pages : late) {
+            assertThat(next(stage, pages).events()).map(WatchEvent::type).containsExactly(WatchEvent.Type.ENTER);
+        }
+    }
+
+    @Test
     void callersThatDoNotReadLeaveMemoryForOneThatDoes() {
         Stage stage = new Stage(11, 3, Map.of());
         SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(16 << 20));
-        Watch watch = Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5));
+        // With other layers, each has a reader of its own, and so its own copy of a value.
+        List<Watch> watches = IntStream.range(0, 20)
+                .mapToObj(
+                        i -> Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5).layers(bike(0).layer(), "other" + i)))
+                .toList();
         List<Pages<WatchPage>> stalled =
-                Stream.generate(() -> small.client.watch(watch)).limit(20).toList();
+                watches.stream().map(small.client::watch).toList();
         List<String> cursors =
                 stalled.stream().map(pages -> next(stage, pages).cursor()).toList();
         Watcher quick = new Watcher(stage.world, stage.cluster.history, List.of(small), of(AROUND_SYDNEY));
@@ -374,7 +396,7 @@ class WatchScenarioTest {
             CompletableFuture<Optional<WatchPage>> late = stalled.get(i).next();
             stage.cluster.await("a page", 3, late::isDone);
             WatchPage page = late.isCompletedExceptionally()
-                    ? next(stage, small.client.watch(watch.after(cursors.get(i))))
+                    ? next(stage, small.client.watch(watches.get(i).after(cursors.get(i))))
                     : late.join().orElseThrow();
             assertThat(page.events()).map(WatchEvent::type).startsWith(WatchEvent.Type.ENTER);
         }

@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 final class HangUp implements BooleanSupplier {
     private static final long LOOK_MILLIS = 25;
     private static final int LOOKS = 4;
+    /** A caller that sends so much at once is still busy sending, and has not begun to wait. */
+    private static final int STREAM_BYTES = 1024;
 
     private final Channel channel;
     private final BooleanSupplier working;
@@ -51,6 +53,7 @@ final class HangUp implements BooleanSupplier {
             inputEnded = true;
         } else {
             quietLooks = 0;
+            unansweredLooks = bytes >= STREAM_BYTES ? 0 : unansweredLooks;
         }
     }
 

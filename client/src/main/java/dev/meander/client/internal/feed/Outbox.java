@@ -1,5 +1,7 @@
 package dev.meander.client.internal.feed;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -8,6 +10,7 @@ import dev.meander.client.WatchPage;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +43,13 @@ final class Outbox {
         /** Those past {@code MIN_BYTES}, as by a listing or one large value. */
         private final Set<Outbox> large = new LinkedHashSet<>();
 
+        /** The large values, once for each outbox that holds one. Watches that share a reader share those arrays. */
+        private final Multiset<Object> values = HashMultiset.create();
+
         private long bytes;
+        /** The sum over the outboxes, in which a shared value counts for each. */
+        private long unsharedBytes;
+
         private boolean checking;
 
         /** Stalled callers must leave half of the memory to the client's other calls. One alone may have it all. */
@@ -81,8 +90,10 @@ final class Outbox {
         this.budget = budget;
         this.lastPageNanos = scope.cluster.loop.nanos();
         scope.onRelease(() -> {
-            events.clear();
-            count(-bytes);
+            while (!events.isEmpty()) {
+                WatchEvent event = events.remove();
+                count(events.peek(), event, -1);
+            }
         });
     }
 
@@ -92,14 +103,15 @@ final class Outbox {
 
     void add(WatchEvent event) {
         if (!scope.hasEnded()) {
-            count(bytesBeside(events.peekLast(), event));
+            count(events.peekLast(), event, 1);
             events.add(event);
             budget.check(scope.cluster.loop, scope.options);
         }
     }
 
+    /** Its share of what all outboxes take. */
     long bytes() {
-        return bytes;
+        return bytes == 0 ? 0 : Math.round((double) bytes * budget.bytes / budget.unsharedBytes);
     }
 
     boolean isEmpty() {
@@ -122,7 +134,7 @@ final class Outbox {
         List<WatchEvent> page = new ArrayList<>();
         for (long size = 0; size < PAGE_BYTES && !events.isEmpty(); ) {
             WatchEvent event = events.remove();
-            count(-bytesBeside(events.peek(), event));
+            count(events.peek(), event, -1);
             size += bytesOf(event.item());
             page.add(event);
         }
@@ -138,8 +150,13 @@ final class Outbox {
 
     /** The enters of one put share their item, however many fences it is in. */
     @SuppressWarnings("ReferenceEquality")
-    private static long bytesBeside(@Nullable WatchEvent neighbour, WatchEvent event) {
-        return bytesOf(neighbour != null && neighbour.item() == event.item() ? null : event.item());
+    private void count(@Nullable WatchEvent neighbour, WatchEvent event, int sign) {
+        Item item = neighbour != null && neighbour.item() == event.item() ? null : event.item();
+        count(sign * bytesOf(item));
+        if (item != null && item.value().length > MIN_BYTES) {
+            int others = sign > 0 ? budget.values.add(item.value(), 1) : budget.values.remove(item.value(), 1) - 1;
+            budget.bytes -= others > 0 ? sign * ArraySpace.of(item.value().length) : 0;
+        }
     }
 
     private void give(List<WatchEvent> page, String cursor) {
@@ -151,6 +168,7 @@ final class Outbox {
         boolean wasLarge = bytes > MIN_BYTES;
         bytes += more;
         budget.bytes += more;
+        budget.unsharedBytes += more;
         if (!wasLarge && bytes > MIN_BYTES) {
             budget.large.add(this);
         } else if (wasLarge && bytes <= MIN_BYTES) {

@@ -42,6 +42,8 @@ final class PageBuilder {
         this.marked = position.build();
         this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;
         this.timeMillis = scope.cluster.peers::timeMillis;
+        // Timers and requests of earlier rounds may keep this object, which is then no longer counted.
+        scope.onRelease(changes::clear);
     }
 
     /** Takes all records from the position up to that time, in order. False if they did not all fit. */
@@ -108,7 +110,7 @@ final class PageBuilder {
     }
 
     List<ItemChange> changes() {
-        return Collections.unmodifiableList(changes);
+        return List.copyOf(changes);
     }
 
     List<String> cursors() {

@@ -127,12 +127,14 @@ final class Snapshot {
             }
         });
         if (scope.hasEnded()) {
+            rows.clear();
             return;
         }
         Runnable give = () -> {
             FeedPosition.Snapshot.Builder at =
                     position.getSnapshotBuilder().setRange(reply.getRange()).setIndex(reply.getIndex());
             rows.forEach((version, row) -> give(version.name, row));
+            rows.clear();
             at.setNext(reply.getNext()).setAfter(reply.getAfter());
             then.run();
         };
