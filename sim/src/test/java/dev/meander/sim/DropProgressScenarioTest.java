@@ -84,7 +84,7 @@ class DropProgressScenarioTest {
         List<CompletableFuture<Long>> drops = new ArrayList<>();
         for (int i = 0; i < 1000; i++) {
             String layer = "empty" + i;
-            stage.world.after(1 + i * 15 * MILLIS, () -> drops.add(begin(dropper, client -> client.dropLayer(layer))));
+            stage.world.after(1 + i * 15L * MILLIS, () -> drops.add(begin(dropper, client -> client.dropLayer(layer))));
         }
         stage.world.runFor(2 * SECONDS);
 

@@ -46,7 +46,7 @@ class LateConflictScenarioTest {
         SimClient other = stage.cluster.addClient(options -> options);
         assertThat(other.writeNow(Edit.put(upper.get(0), stage.town.place())).saved())
                 .isTrue();
-        stage.world.runFor(2 * SECONDS + 5 * lagMillis * MILLIS);
+        stage.world.runFor(2 * SECONDS + 5L * lagMillis * MILLIS);
         RangeDescriptor range = stage.cluster.rangeOf(middle);
         Machine slow = stage.cluster.holders(range).stream()
                 .filter(machine -> !machine.equals(stage.leader(middle)))
