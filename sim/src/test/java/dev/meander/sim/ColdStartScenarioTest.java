@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Explain;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
@@ -94,6 +96,32 @@ class ColdStartScenarioTest {
     @Test
     void aRestartedServerGetsNoSearchesThenCopiesAndThenItsShare() {
         assertThat((shareOnceWarm(1) + shareOnceWarm(2) + shareOnceWarm(3)) / 3).isBetween(50L, 150L);
+    }
+
+    @Test
+    void aSearchExplainsThatItSentACopy() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(Stage.bike(0), PLACE);
+        stage.world.runFor(12 * SECONDS);
+        Machine machine = stage.cluster.machines.getLast();
+        machine.stop(false);
+        machine.start();
+        searchFor(stage, 8);
+
+        int copies = 0;
+        for (int i = 0; i < 100; i++) {
+            long before = searches(machine);
+            var answer = stage.client.client.search(Search.circle(PLACE.lat(), PLACE.lon(), 1));
+            stage.world.runFor(20 * MILLIS);
+            if (searches(machine) > before) {
+                copies++;
+                Explain explain = answer.resultNow().explain();
+                assertThat(explain.servers()).contains(machine.host().self().getName());
+                assertThat(explain.witnesses())
+                        .doesNotContain(machine.host().self().getName());
+            }
+        }
+        assertThat(copies).isPositive();
     }
 
     private static long shareOnceWarm(long seed) {

@@ -36,6 +36,7 @@ final class Trace {
     final List<Peer> witnesses = new ArrayList<>(1);
 
     private List<Peer> servers = List.of();
+    private List<Peer> warming = List.of();
     private @Nullable Visit last;
     private int requests;
     private int hedges;
@@ -57,6 +58,14 @@ final class Trace {
         }
     }
 
+    /** A warming server has been sent a copy of a request, whose reply is not awaited. */
+    void copiedTo(Peer peer) {
+        requests++;
+        if (!warming.contains(peer)) {
+            warming = Stream.concat(warming.stream(), Stream.of(peer)).toList();
+        }
+    }
+
     void visited(Route route) {
         if (last == null || last.route.position() != route.position()) {
             last = new Visit(route, last);
@@ -74,6 +83,7 @@ final class Trace {
     Snapshot snapshot() {
         List<Peer> contacted = new ArrayList<>(servers.size() + witnesses.size());
         servers.forEach(peer -> addOnce(peer, contacted));
+        warming.forEach(peer -> addOnce(peer, contacted));
         int searching = contacted.size();
         witnesses.forEach(peer -> addOnce(peer, contacted));
         return new Snapshot(contacted, searching, last, requests, hedges, chases);
