@@ -52,4 +52,4 @@ The cursor still goes on in these cases, which a barrier rules out.
 
 ## Test
 
-`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`.
+`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. `FeedScenarioTest.soShouldOneThatIsBehindThem` shows the first open case, and is expected to fail.

@@ -33,6 +33,7 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -735,6 +736,19 @@ class FeedScenarioTest {
         restore(stage, copies);
 
         assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
+    @Test
+    void soShouldOneThatIsBehindThem() {
+        Stage stage = Stage.atVersion(3, 35, 3, Map.of());
+        Follower follower = follow(stage, false);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        stage.put(bike(1), PARIS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+
+        KnownIssue.shows("not to be null", () -> assertThat(follower.catchUp()).hasMessageContaining("restored"));
     }
 
     @Test
