@@ -22,6 +22,8 @@ Models that had not made the changes read the tests that were changed. They foun
 - `meander check` allows a `vouch` whenever a zone of two or more stays down.
 - `AnswersTest` no longer checks that an outdated answer or a replaced disk counts as silent.
 
+The first and the last have been mended since. The shutdowns now work out from the times of the stops which servers must heal, and `AnswersTest` has both cases again. Nobody else has checked that yet.
+
 ## What the fixes cost the main job
 
 This is not known yet. We ran three servers with 6 million items at 108,000 operations a second, by turns with 0.5.0. The host withheld about 40% of the processor time, so both builds were overloaded. No answer was wrong.
@@ -34,7 +36,7 @@ This is not known yet. We ran three servers with 6 million items at 108,000 oper
 ## Leads that nobody has followed
 
 - A paused survivor never came back after SIGCONT, once in about 35 rounds. Its log was not kept.
-- With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0.
+- With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0. The simulator has since [shown a cause](bugs/an-emptied-server-still-counts.md).
 - Before `meander upgrade`, servers seem to accept the `recover` of 0.5.0, which lacks the new rules.
 - A split skips a part that was removed before, and leaves its record of history. A new control leader that has heard from neither end of a copy may let a drain end early.
 - One grant can fill the room for bulky receipts. Those counts also start anew with each restart.

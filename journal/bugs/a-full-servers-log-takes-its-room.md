@@ -20,4 +20,6 @@ A fixed floor of free space was weighed again. A disk that something else has fi
 **Left.** If something else takes the last of the space while a checkpoint is under way, that checkpoint still holds up all later ones, and with them the deletes. It would have to be merged with them, and they cannot be logged meanwhile.
 `FullDiskTest.aDiskWithNoSpaceAtAllGetsItsRoomBack` shows that, and is expected to fail. A disk also stays full if what is left of each range, or of each run, is larger than its free space, or if a start has no room to copy the last group of its log.
 
+On real servers, a disk of 200 MiB was filled with items and restarted, and 95% of the items were deleted. Before, it was still full 100 s later. Now it had 182 MiB free within seconds. That is one run each.
+
 **Test.** `FullFollowerScenarioTest.itLogsNothingThatItCouldNotRetireAndDeletesReachItAsACopy`; in `FullDiskTest`, `theLogLeavesRoomForTheCheckpointThatRetiresIt`, `aRetiredLogGivesItsRoomBackAtOnce` and `aStartFitsInTheRoomThatItsManifestHas`.

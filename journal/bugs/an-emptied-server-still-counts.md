@@ -28,5 +28,8 @@ That ends when a dead server returns. In this layout it also ended after a minut
 
 The seeds used to step around the worse form, by starting dead servers until the survivors had the quorum that they count. They now leave them dead for the whole outage, and count the known issue where it shows.
 
+**An attempt.** The window is as long as `checkpoint.ms`: with 60 s, both forms still show 3 s after the move. We had a change of a range's voters, or of the list of servers, begin a checkpoint at the next tick.
+That healed both forms with 60 s, and the three known issues' tests too. But a loss of power 0.3 s after a move onto a spare still waited, and one case of `writesGoOnThoughTheirLeaderReachesTooFewServers` failed. Neither was traced, so it was left out.
+
 **Tests.** In `OutageScenarioTest`, `aLossOfPowerJustAsADeadServerWasEmptiedNeedsOneVouch` and `aLossOfPowerJustAsADeadServerWasEmptiedOntoASpareLeavesNoQuorum` show the two forms as known issues.
 `aLossOfPowerSoonAfterADeadServerWasEmptiedEndsUnaided` shows that both are over 3 s after the move.

@@ -1,8 +1,8 @@
 # A server whose reads hung still counted for a majority
 
-**Found by** a model reading the journal. The simulator then showed it.
+**Found by** a model reading the journal.
 
-**How it showed.** One server of three was down, and another's reads hung. Once that one was 4 MiB behind in applying, it acknowledged nothing more. Writes then ended in doubt, and were not refused as `unavailable`.
+**How it shows,** from reading. One server of three was down, and another's reads hung. Once that one was 4 MiB behind in applying, it acknowledged nothing more. Writes then ended in doubt, and were not refused as `unavailable`.
 
 **Cause.** A server told its leaders only when its log hung.
 

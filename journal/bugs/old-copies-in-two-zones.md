@@ -11,7 +11,10 @@ We first meant to ask for a current sighting from the third voter of each range.
 
 A model that tried to break it found an outage that 0.5.0 heals. Of six servers, one was being restarted as all lost power, and the other of its zone stayed dead. That zone counted as out, and four servers waited.
 We then took one peer that missed the end, beside a silent one, for no sign that their zone was out. The next model lost writes with that, on zones of two, four and two servers, when one server of the zone that had been out came back 12 s late.
-So that was undone, and the outage waits (`OutageScenarioTest.thatNeedsOneVouchIfTheTwoAreAllOfAZonesPeers`). Left to try: allow it only where the silent peer is the one server that is away. The loss needed two.
+So that was undone, and the outage waits (`OutageScenarioTest.thatNeedsOneVouchIfTheTwoAreAllOfAZonesPeers`).
+
+The last idea was to allow it only where the silent peer is the one server that is away. It was dropped by argument, and not built. Let c1 be down, and copy its disk and zone A's as zone B loses power. Then c1 returns, and A and C save writes.
+Now c2 dies, and A and c1 are restored. Every disk that answers is as after the harmless outage, so a rule that heals that outage loses these writes.
 
 **Cost.** Power that fades, or a slow shutdown, needs `vouch --all` if a server stays dead.
 

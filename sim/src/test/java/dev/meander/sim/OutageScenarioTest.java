@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
+import dev.meander.server.rollback.DiskPeers;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -24,8 +26,10 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +46,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutageScenarioTest {
     private static final int ITEMS = 300;
 
+    /** When a server was shut down, and which servers it told of its beats then. */
+    private record Stop(long node, long nanos, Set<Long> peers) {}
+
     private final SetMultimap<Machine, Long> partners = HashMultimap.create();
+    private final Map<Machine, Stop> stops = new HashMap<>();
     private Stage stage;
     private boolean writing = true;
 
@@ -266,12 +274,48 @@ class OutageScenarioTest {
     void oneThatIsShutDownFasterMayNeedIt(long seed, int servers, long gapMillis) {
         start(seed, servers);
         shutDown(gapMillis);
-        assertAtMostOneVouchServesWithout(List.of(stage.cluster.machines.get(4)));
+        Machine dead = stage.cluster.machines.get(4);
+        List<Machine> mustHeal = stage.cluster.machines.stream()
+                .filter(machine -> machine != dead && wasSeenToStop(machine, dead))
+                .toList();
+        assertThat(mustHeal).isNotEmpty();
+        assertThat(assertAtMostOneVouchServesWithout(List.of(dead))).doesNotContainAnyElementsOf(mustHeal);
+    }
+
+    /**
+     * By the times of the stops alone. A peer saw the server's end if it stopped at most a beat earlier. That must hold for some
+     * peer in each other zone, and for most peers.
+     */
+    private boolean wasSeenToStop(Machine machine, Machine dead) {
+        Stop own = stops.get(machine);
+        List<Machine> peers = stops.keySet().stream()
+                .filter(peer -> peer != dead && own.peers.contains(stops.get(peer).node))
+                .toList();
+        List<Machine> saw = peers.stream()
+                .filter(peer -> stops.get(peer).nanos > own.nanos - SECONDS)
+                .toList();
+        return 2 * saw.size() > own.peers.size()
+                && peers.stream()
+                        .map(Machine::zone)
+                        .allMatch(zone -> zone.equals(machine.zone())
+                                || saw.stream().anyMatch(peer -> peer.zone().equals(zone)));
+    }
+
+    private void stop(Machine machine) {
+        long node = machine.host().self().getId();
+        DiskPeers peers = DiskPeers.of(
+                node,
+                machine.ranges().stream()
+                        .map(local -> local.hint().getRange().getMembers())
+                        .toList(),
+                machine.host().map());
+        stops.put(machine, new Stop(node, stage.world.now(), Sets.union(peers.voters(), peers.watchers())));
+        machine.stop(false);
     }
 
     private void shutDown(long gapMillis) {
         for (Machine machine : stage.cluster.machines) {
-            machine.loop().execute(() -> machine.node().handOver(() -> machine.stop(false)));
+            machine.loop().execute(() -> machine.node().handOver(() -> stop(machine)));
             stage.world.runFor(gapMillis * MILLIS);
         }
         stage.cluster.await("all to stop", 20, () -> stage.cluster.running().isEmpty());

@@ -257,7 +257,7 @@ class FullDiskTest {
             await(driver, () -> volume.toFile().getUsableSpace() > 20 << 20);
             Changes unapplied = new Changes();
             await(driver, () -> driver.disk.freeBytes() > 20 << 20);
-            long fitting = driver.disk.freeBytes() / Disk.WRITES_PER_ENTRY >> 20;
+            long fitting = (driver.disk.freeBytes() / Disk.WRITES_PER_ENTRY) >> 20;
             for (int entry = 1; entry <= fitting; entry++) {
                 driver.append(new byte[1 << 20]);
                 unapplied.putRecord(entry, new byte[1 << 20]);

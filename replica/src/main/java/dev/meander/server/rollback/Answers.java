@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.Server;
+import dev.meander.wire.Testimony;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,16 @@ final class Answers {
     /** This server and those whose disks may have been restored with its own. */
     private final Set<Long> ownZone;
 
-    Answers(long self, Set<Long> answering, ClusterQuorum holders, List<Server> listedAtStart, List<Server> listed) {
+    Answers(
+            long self,
+            Map<Long, Testimony> testimonies,
+            ClusterQuorum holders,
+            List<Server> listedAtStart,
+            List<Server> listed) {
         this.self = self;
-        this.answering = answering;
+        // An old copy has forgotten what it was told.
+        this.answering = Maps.filterValues(testimonies, testimony -> !testimony.getOutdated())
+                .keySet();
         this.holders = holders.members();
         this.zones = listed.stream().collect(toMap(Server::getId, Server::getZone));
         this.listedAtStart = listedAtStart.stream().collect(toMap(Server::getId, Server::getState));

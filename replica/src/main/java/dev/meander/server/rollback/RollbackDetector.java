@@ -714,10 +714,7 @@ public final class RollbackDetector {
     }
 
     private Answers answers() {
-        // An old copy has forgotten what it was told.
-        Set<Long> answering = Maps.filterValues(testimonies, testimony -> !testimony.getOutdated())
-                .keySet();
-        return new Answers(self, answering, owner.holders(), owner.listedAtStart(), owner.listed());
+        return new Answers(self, testimonies, owner.holders(), owner.listedAtStart(), owner.listed());
     }
 
     private static boolean stoppedWithIt(Testimony testimony) {
