@@ -57,6 +57,25 @@ The same model with 2,000 ground ranges, two clients and 15 s at full speed afte
 
 So it recovers, but **was not seen to reach zero**. At these prices, one report a second from each of 400 servers fills a recorder. The test has 120 servers, and requires that no call fails from 15 s after each part.
 
+## Does an overload keep itself going?
+
+For 0.6.0 we looked for a load from which the model does not come back. Servers were busier than above, and were slowed for longer or by more. One seed a row, on a7183b2d.
+
+| Servers | Ranges and calls a second, each | Busy in calm | Slowed by up to | Failed calls in each 3 s after it |
+|---|---|---|---|---|
+| 120 | 5, 14 | 36% | 5, for 15 s | 3,353; 100; 4; 1; 0 |
+| 120 | 5, 23 | 47% | 8, for 21 s | 15,312; 4,533; 181; 14; 1; 0 |
+| 60 | 20, 95 | 37% | 8, for 21 s | 16,790; 33; 0 |
+| 60 | 20, 95 | 64% | 4, for 21 s | 6,335; 1,908; 4; 0 |
+| 24 | 40, 300 | 64% | 4, for 21 s | None failed at any time |
+
+We found none. Each reached zero within 15 s, and the longer runs stayed there for 27 s or more. So there was nothing to fix, and **the collapse of the 400 is still neither reproduced nor shown to be cured**. The model's clients pay nothing
+for a message, and the real load machines were 88% busy. That is the next thing to model. The runs did show this:
+
+- While servers are slowed, clients send up to five times the queries and six times the writes. That ends within 6 s of the overload's end.
+- Among 120 servers the control range's leader is 99% busy in calm, with 220 reports a second at these prices, and it holds items too. The last few failures may be its own. We did not check that.
+- We first suspected the six `recovery` replies that each server sends a second. They are the membership lease's gossip, and do not grow in an overload.
+
 ## Left
 
 - **The map's gossip is now the largest cost of settling,** at up to 38% of a core in the model. Each change comes from three peers. Sending ids and generations first would cut its bytes to under half, by calculation, and the processor's time by a third, since the first
