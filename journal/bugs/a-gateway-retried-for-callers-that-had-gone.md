@@ -23,7 +23,7 @@ A model testing the doors then found closes that the rule missed, each of which 
 | `GEOADD CH`, or a write behind a read | The looks began with the write, and the wait was spent in the read. | They run while any call does. |
 | A read behind a write | One waiting command stopped the reading of the socket, and with it the count. | A connection reads 64 KiB ahead. |
 | TLS, closed without a FIN | Only the socket's end counted. | So does `close_notify`. |
-| `QUIT` just before the close | Any byte started the count anew. | Four looks without a reply count too, unless a long pipeline is still coming. |
+| `QUIT` just before the close | Any byte started the count anew. | So few bytes do not undo a wait. Counting looks without a reply was tried first, and refused the writes of a steady `producer \| nc -N`. |
 
 **Cost.** A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
 

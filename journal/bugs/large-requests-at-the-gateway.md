@@ -15,6 +15,8 @@
 | Twelve requests of 10,000 large searches ran for two minutes | Each search read megabytes, was refused for memory, and made way for the next. | Once 64 more have been refused than answered, the rest are refused unread. |
 | One put of 300 KB ended 438 of 1,000 watches | The client counted the one value for each watch. That is one cause; the real case was not run again. | A shared value counts once (`WatchScenarioTest`). |
 
+At first a slow caller kept its decoded page, which with fields is seven times its text. A model that tried to break the fix had 6 of 14 such callers refused. Text is now encoded ahead, up to the memory that this frees.
+
 **Not built.** A parser that can stop and go on would spare the threads, but each of three readers and the index of fences would have become a state machine.
 
 **Cost.** Pages and many reads of over 128 KiB come in chunks, without `Content-Length`. A listing with values takes one more round trip for limits from 9 to 32, and from 265 to about 1,000. Speed was not measured.

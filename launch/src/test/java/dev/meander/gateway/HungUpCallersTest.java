@@ -27,7 +27,8 @@ class HungUpCallersTest {
             try (Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20)) {
                 Http http = new Http(gateway);
                 int redis = gateway.respAddress().getPort();
-                try (Socket waiting = delete(http, Http.item("awaited", "a"))) {
+                try (Socket waiting = delete(http, Http.item("awaited", "a"));
+                        Socket pipe = Http.open(redis, "GEOADD piped 2 1 first\r\n")) {
                     waiting.shutdownOutput();
                     try (Socket _ = delete(http, Http.item("deleted", "a"));
                             Socket _ = delete(http, "/v1/layers/dropped");
@@ -39,7 +40,13 @@ class HungUpCallersTest {
                         Thread.sleep(1500);
                         polite.getOutputStream().write("QUIT\r\n".getBytes(UTF_8));
                     }
+                    pipe.getOutputStream().write("GEOADD piped 2 1 last\r\n".getBytes(UTF_8));
+                    pipe.shutdownOutput();
+                    Thread.sleep(200);
                     rig.signal("n1", "CONT");
+                    assertThat(pipe.getInputStream().readAllBytes())
+                            .asString(UTF_8)
+                            .isEqualTo(":1\r\n:1\r\n");
                     assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
                             .startsWith("HTTP/1.1 200");
                 }

@@ -68,6 +68,25 @@ class LargeRequestsTest {
     }
 
     @Test
+    void aSlowCallerHoldsThePagesTextWhereThatIsSmallerThanItsItems() throws IOException {
+        Map<String, Object> fields = IntStream.range(0, 16).boxed().collect(toMap(i -> "f" + i, i -> i));
+        List<Write> puts = IntStream.range(0, 5000)
+                .mapToObj(i -> Write.put("slow", "" + i, 1, 2, new byte[0]).fields(fields))
+                .toList();
+        assertThat(rig.client.batch(puts)).allMatch(Outcome::saved);
+
+        try (Gateway gateway = gateway(options, 64 << 20)) {
+            Http http = new Http(gateway);
+            try (Socket slow = Http.open(
+                    http.port(), "GET /v1/layers/slow/items?limit=5000 HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+                assertThat(slow.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+
+                Rig.await("the items are let go", () -> http.metric("meander_gateway_held_bytes") < 3e6);
+            }
+        }
+    }
+
+    @Test
     void previewsCountAsWhatTheyShow() {
         fillWithMegabytes("previewed", 8);
         String reads =

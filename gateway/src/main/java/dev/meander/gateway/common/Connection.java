@@ -319,7 +319,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
     @CanIgnoreReturnValue
     public final ChannelFuture send(Object message) {
-        hangUp.answered();
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {

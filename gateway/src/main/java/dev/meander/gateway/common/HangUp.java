@@ -16,15 +16,13 @@ import java.util.function.BooleanSupplier;
 final class HangUp implements BooleanSupplier {
     private static final long LOOK_MILLIS = 25;
     private static final int LOOKS = 4;
-    /** A caller that sends so much at once is still busy sending, and has not begun to wait. */
-    private static final int STREAM_BYTES = 1024;
+    /** Those of Redis's QUIT. A caller that has waited, and then says no more than that, has still waited. */
+    private static final int GOODBYE_BYTES = 14;
 
     private final Channel channel;
     private final BooleanSupplier working;
     /** Since the caller last sent anything. */
     private int quietLooks;
-    /** Since it was last sent anything. It may say more while it waits, if only goodbye. */
-    private int unansweredLooks;
 
     private boolean watching;
     private boolean inputEnded;
@@ -36,7 +34,7 @@ final class HangUp implements BooleanSupplier {
 
     @Override
     public boolean getAsBoolean() {
-        return Math.max(quietLooks, unansweredLooks) >= LOOKS && isClosed();
+        return quietLooks >= LOOKS && isClosed();
     }
 
     /** For when any call may have begun: a write may wait behind it. */
@@ -51,24 +49,16 @@ final class HangUp implements BooleanSupplier {
     void received(int bytes) {
         if (bytes == 0) {
             inputEnded = true;
-        } else {
+        } else if (quietLooks < LOOKS || bytes > GOODBYE_BYTES || !working.getAsBoolean()) {
             quietLooks = 0;
-            unansweredLooks = bytes >= STREAM_BYTES ? 0 : unansweredLooks;
-        }
-    }
-
-    void answered() {
-        if (!isClosed()) {
-            unansweredLooks = 0;
         }
     }
 
     private void look() {
         watching = false;
-        if (working.getAsBoolean() && !isClosed() && Math.min(quietLooks, unansweredLooks) < LOOKS) {
+        if (working.getAsBoolean() && !isClosed() && quietLooks < LOOKS) {
             if (channel.config().isAutoRead()) {
                 quietLooks++;
-                unansweredLooks++;
             }
             watch();
         }

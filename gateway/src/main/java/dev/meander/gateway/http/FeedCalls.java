@@ -83,11 +83,13 @@ final class FeedCalls {
     }
 
     private static void send(Exchange exchange, ChangePage page) {
-        exchange.reserve(page.changes().stream().mapToLong(FeedCalls::memoryOf).sum());
+        long memory = page.changes().stream().mapToLong(FeedCalls::memoryOf).sum();
+        exchange.reserve(memory);
         Bytes text = exchange.worker().scratch();
         ChangesJson json = new ChangesJson(text);
         json.begin();
-        new LongReply<>(exchange, Exchange.JSON, page.changes(), json::addListed, () -> json.end(page)).send(text);
+        new LongReply<>(exchange, Exchange.JSON, memory, page.changes(), json::addListed, () -> json.end(page))
+                .send(text);
     }
 
     private static long memoryOf(ItemChange change) {

@@ -41,12 +41,14 @@ final class LayerCalls {
     }
 
     private static void send(Exchange exchange, ItemPage page, ItemsJson.Style style) {
-        exchange.reserve(memoryOf(page));
+        long memory = memoryOf(page);
+        exchange.reserve(memory);
         Bytes text = exchange.worker().scratch();
         ItemsJson json = new ItemsJson(style, text);
         json.begin();
         Runnable end = () -> json.end(page.next().orElse(null), null);
-        new LongReply<>(exchange, SearchCalls.contentType(style), page.items(), json::addListed, end).send(text);
+        new LongReply<>(exchange, SearchCalls.contentType(style), memory, page.items(), json::addListed, end)
+                .send(text);
     }
 
     private static long memoryOf(ItemPage page) {

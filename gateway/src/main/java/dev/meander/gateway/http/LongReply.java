@@ -19,11 +19,18 @@ final class LongReply<T> {
     private final Consumer<T> encode;
     private final Runnable end;
     private boolean streaming;
+    /** How much more text is encoded without waiting for the caller. */
+    private long aheadBytes;
 
-    /** The last two write to the worker's scratch. The caller has reserved the elements' memory. */
-    LongReply(Exchange exchange, String type, Iterable<T> elements, Consumer<T> encode, Runnable end) {
+    /**
+     * The last two write to the worker's scratch.
+     *
+     * @param freedBytes what the caller has reserved for decoded elements. Text that takes less is better held in their place.
+     */
+    LongReply(Exchange exchange, String type, long freedBytes, Iterable<T> elements, Consumer<T> encode, Runnable end) {
         this.exchange = exchange;
         this.type = type;
+        this.aheadBytes = freedBytes;
         this.elements = elements.iterator();
         this.encode = encode;
         this.end = end;
@@ -53,6 +60,7 @@ final class LongReply<T> {
         if (!streaming) {
             exchange.requireRoom(scratch.size());
         }
+        aheadBytes -= scratch.size();
         ByteBuf part = scratch.take(channel.alloc());
         if (whole && !streaming) {
             exchange.reply(type, part);
@@ -62,7 +70,7 @@ final class LongReply<T> {
         boolean last = whole || !exchange.wantsBody();
         exchange.stream(type, part, last);
         Runnable goOn = () -> send(exchange.worker().scratch());
-        if (!last && (channel.isWritable() || !channel.isActive())) {
+        if (!last && (aheadBytes > 0 || channel.isWritable() || !channel.isActive())) {
             exchange.worker().loop().execute(goOn);
         } else if (!last) {
             exchange.onWake(goOn);

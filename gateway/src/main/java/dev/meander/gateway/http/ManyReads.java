@@ -204,7 +204,7 @@ final class ManyReads {
         }
         Bytes text = exchange.worker().scratch().add("{\"results\":[");
         Runnable end = () -> text.add("],\"failed\":").addLong(failed).add('}');
-        new LongReply<byte[]>(exchange, Exchange.JSON, parts, text::add, end).send(text);
+        new LongReply<byte[]>(exchange, Exchange.JSON, 0, parts, text::add, end).send(text);
     }
 
     private final class Result {
