@@ -21,7 +21,7 @@ A model testing the doors then found closes that the rule missed, each of which 
 | Caller | Why it was missed | Now |
 |---|---|---|
 | `GEOADD CH`, or a write behind a read | The looks began with the write, and the wait was spent in the read. | They run while any call does. |
-| A read behind a write | One waiting command stopped the reading of the socket, and with it the count. | A connection reads 64 KiB ahead. |
+| A read behind a write | One waiting command stopped the reading of the socket, and with it the count. | A connection reads on until 4 KiB wait undecoded. With 64 KiB, 700 long pipelines filled a small gateway. |
 | TLS, closed without a FIN | Only the socket's end counted. | So does `close_notify`. |
 | `QUIT` just before the close | Any byte started the count anew. | So few bytes do not undo a wait. Counting looks without a reply was tried first, and refused the writes of a steady `producer \| nc -N`. |
 

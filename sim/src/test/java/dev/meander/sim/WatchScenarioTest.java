@@ -371,11 +371,13 @@ class WatchScenarioTest {
     @Test
     void callersThatDoNotReadLeaveMemoryForOneThatDoes() {
         Stage stage = new Stage(11, 3, Map.of());
-        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(16 << 20));
-        // With other layers, each has a reader of its own, and so its own copy of a value.
-        List<Watch> watches = IntStream.range(0, 20)
-                .mapToObj(
-                        i -> Watch.of(Search.circle(PARIS.lat(), PARIS.lon(), 5).layers(bike(0).layer(), "other" + i)))
+        SimClient small = stage.cluster.addClient(options -> options.withMaxAnswerBytes(16_000_000));
+        // Each gets a value of its own, since a shared one counts once.
+        List<Point> places = IntStream.range(0, 20)
+                .mapToObj(i -> new Point(PARIS.lat() + i * 0.001, PARIS.lon()))
+                .toList();
+        List<Watch> watches = places.stream()
+                .map(place -> Watch.of(Search.circle(place.lat(), place.lon(), 5)))
                 .toList();
         List<Pages<WatchPage>> stalled =
                 watches.stream().map(small.client::watch).toList();
@@ -385,21 +387,28 @@ class WatchScenarioTest {
         quick.follow(true, 0);
         stage.world.runFor(SECONDS);
 
-        for (Point place : List.of(PARIS, SYDNEY, SYDNEY)) {
+        for (int i = 0; i < places.size(); i++) {
+            stage.client.writeNow(new Edit(bike(1 + i), places.get(i), 1_000_000, Change.Condition.NONE));
+            stage.world.runFor(SECONDS / 2);
+        }
+        for (Point place : List.of(SYDNEY, SYDNEY)) {
             stage.client.writeNow(new Edit(bike(0), place, 1_000_000, Change.Condition.NONE));
             stage.world.runFor(2 * SECONDS);
             assertThat(quick.lastError()).isNull();
         }
 
         assertThat(told(quick)).isEqualTo("enter update");
+        List<String> reasons = new ArrayList<>();
         for (int i = 0; i < stalled.size(); i++) {
             CompletableFuture<Optional<WatchPage>> late = stalled.get(i).next();
             stage.cluster.await("a page", 3, late::isDone);
+            reasons.add(late.isCompletedExceptionally() ? late.exceptionNow().toString() : "");
             WatchPage page = late.isCompletedExceptionally()
                     ? next(stage, small.client.watch(watches.get(i).after(cursors.get(i))))
                     : late.join().orElseThrow();
             assertThat(page.events()).map(WatchEvent::type).startsWith(WatchEvent.Type.ENTER);
         }
+        assertThat(reasons).anyMatch(reason -> reason.contains("was not being read"));
     }
 
     @Test

@@ -36,7 +36,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** How many times its bytes the densest input takes once it is decoded. */
     private static final int DECODED_GROWTH = 16;
     /** So that a close is seen behind requests that wait their turn. */
-    private static final int READ_AHEAD_BYTES = 64 << 10;
+    private static final int READ_AHEAD_BYTES = 4 << 10;
 
     public final Worker worker;
     public final Channel channel;
