@@ -22,3 +22,7 @@ Copying thinned history at once would have been simpler. But it would have lost 
 **Cost.** While the history is full, a server reads back each block that has a small layer in it. A busy layer may be left with half of `history.mb`. It works from `meander upgrade` on. A disk below its reserve still deletes all layers alike.
 
 **Test.** `SharedHistoryScenarioTest`, and the small layer of `HistoryChurn`.
+
+**The fix brought a bug,** found by a model testing it. A checkpoint deleted thinned segments before it committed the records that it had spared. A kill in between lost the quiet layers' history on that server,
+and one on each server ended their cursors. Segments now go after the commit, unless the disk is below its reserve. One that a kill leaves behind goes with its neighbour.
+`HistoryFileTest.aCheckpointThatNeverCommitsDeletesNothing` shows it. The simulator could not, since its checkpoints are atomic.

@@ -193,8 +193,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         CompletableFuture<Long> position = log.barrier();
         workers.onStoreThread(() -> {
             Checkpoint checkpoint = new Checkpoint(number, batches, reporter.await(position, this::whileLogIsBusy));
-            history.write(changes.historyEdits());
-            store.write(changes, checkpoint);
+            history.write(changes.historyEdits(), () -> store.write(changes, checkpoint));
             space.measure();
             log.mark(number, durable);
             space.unlessFull(() -> segments.recycle(checkpoint.logPosition(), log.end()));

@@ -55,8 +55,11 @@ final class HistoryFile {
         }
     }
 
-    /** On the store's thread, before the commit that names these bytes. */
-    void write(List<HistoryEdit> edits) throws IOException {
+    /**
+     * On the store's thread. Bytes are durable before the commit that names them, and stay until the one that drops them. But a
+     * disk below its reserve gives them up first, since the commit may need their room.
+     */
+    void write(List<HistoryEdit> edits, Space.Attempt commit) throws IOException {
         List<HistoryEdit.Append> appends = new ArrayList<>();
         RangeSet<Long> unused = TreeRangeSet.create();
         for (HistoryEdit edit : edits) {
@@ -65,7 +68,9 @@ final class HistoryFile {
                 case HistoryEdit.Append append -> appends.add(append);
             }
         }
-        delete(unused);
+        if (!space.hasRoom()) {
+            delete(unused);
+        }
         appends.removeIf(append -> unused.contains(append.offset()));
         if (!appends.isEmpty()) {
             space.unlessFull(() -> {
@@ -73,6 +78,8 @@ final class HistoryFile {
                 writeDurably(appends);
             });
         }
+        commit.run();
+        delete(unused);
     }
 
     /** On any thread. Bytes that are missing read as zeros. */

@@ -1,9 +1,12 @@
 package dev.meander.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +38,22 @@ class HistoryFileTest {
             assertThat(dir.resolve("data/history").toFile().list()).hasSize(1);
             assertThat(read(driver, 0, 100)).containsOnly(0);
             assertThat(read(driver, 9 * MIB, 100)).isEqualTo(Arrays.copyOfRange(bytes, 9 * MIB, 9 * MIB + 100));
+        }
+    }
+
+    @Test
+    void aCheckpointThatNeverCommitsDeletesNothing() throws IOException {
+        Path manifest = dir.resolve("data").resolve(Manifest.FOLDER);
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            edit(driver, new HistoryEdit.Append(0, ByteBuffer.wrap(new byte[] {1, 2, 3})));
+            Files.move(manifest, dir.resolve("away"));
+            assertThatThrownBy(() -> edit(driver, new HistoryEdit.Delete(0, HistoryEdit.SEGMENT_BYTES)))
+                    .hasRootCauseInstanceOf(NoSuchFileException.class);
+        }
+        Files.move(dir.resolve("away"), manifest);
+
+        try (Driver driver = new Driver(dir, Driver.SMALL)) {
+            assertThat(read(driver, 0, 3)).containsExactly(1, 2, 3);
         }
     }
 
