@@ -42,6 +42,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.meander</groupId>
+      <artifactId>meander-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Kafka's is too old for the Jackson that starts the test's cluster. -->
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

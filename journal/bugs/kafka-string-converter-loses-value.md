@@ -10,6 +10,11 @@
 
 A transform that builds a new struct undoes that, as a model that tested the fix showed. Such settings are refused unless they first cast the value to a text.
 
-**Cost.** A connector cannot see the worker's converter, so it takes that for `StringConverter`. One with such a transform must cast, or name its converter in its own settings, and fails until it does.
+**Cost.** One more transform for those.
 
-**Test.** `SourceTaskTest.aValueSurvivesTheStringConverter` and `alsoWhereOnlyTheWorkerNamesTheConverter`.
+**Test.** `SourceTaskTest.aValueSurvivesTheStringConverter`.
+
+**Still open** where only the worker names `StringConverter`, which a connector cannot see. `aTransformedValueSurvivesTheWorkersStringConverter` shows it.
+
+**A failed attempt** took an unnamed converter for `StringConverter`. A model testing that saw that it refused working connectors of 0.5.0: any with a transform of the value and the worker's `JsonConverter`.
+Their cursors would then have expired. It was undone, and `aTransformIsAllowedWhereOnlyTheWorkerNamesTheConverter` keeps it so.

@@ -26,6 +26,9 @@ final class SourceConfig extends AbstractConfig {
     static final String STALL = "meander.stall.ms";
     static final String TOPIC = "topic";
 
+    /** By Connect's defaults, a lost worker's task may save no offset for 490 s, of which it is unassigned for 300. */
+    private static final long DEFAULT_STALL_MILLIS = 600_000;
+
     /** Only a task has it. */
     static final String SLICE = "meander.slice";
 
@@ -69,7 +72,7 @@ final class SourceConfig extends AbstractConfig {
             .define(
                     STALL,
                     ConfigDef.Type.LONG,
-                    180_000,
+                    DEFAULT_STALL_MILLIS,
                     ConfigDef.Range.atLeast(1000),
                     Importance.LOW,
                     "Fail if Connect saves no offset for so long.");
@@ -97,8 +100,7 @@ final class SourceConfig extends AbstractConfig {
         if (losesValue(all)) {
             conflicts.put(
                     CONVERTER,
-                    "after a transform, StringConverter cannot print bytes, and it may be the worker's: name another "
-                            + CONVERTER + " here, or begin with a Cast$Value of value:string");
+                    "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string");
         }
         return conflicts;
     }
@@ -107,7 +109,7 @@ final class SourceConfig extends AbstractConfig {
     private static boolean losesValue(Map<String, String> settings) {
         Collection<String> transforms = Maps.filterKeys(settings, name -> name.startsWith("transforms."))
                 .values();
-        return settings.getOrDefault(CONVERTER, "StringConverter").contains("StringConverter")
+        return settings.getOrDefault(CONVERTER, "").contains("StringConverter")
                 && transforms.stream().anyMatch(type -> type.contains("$Value"))
                 && transforms.stream().noneMatch(spec -> spec.contains("value:string"));
     }

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
+import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,17 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.runtime.distributed.DistributedConfig;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.apache.kafka.connect.storage.StringConverter;
+import org.apache.kafka.connect.transforms.ReplaceField;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -188,11 +192,47 @@ class SourceTaskTest {
     }
 
     @Test
-    void alsoWhereOnlyTheWorkerNamesTheConverter() {
-        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
-        assertThat(refusals()).singleElement().asString().contains("name another value.converter");
-        settings.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+    void aTransformIsAllowedWhereOnlyTheWorkerNamesTheConverter() {
+        settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
         assertThat(refusals()).isEmpty();
+    }
+
+    @Test
+    void aTransformedValueSurvivesTheWorkersStringConverter() throws Exception {
+        settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
+        put("one", 3);
+        SourceTask task = start(0, 1);
+        pollAndSave(task);
+        try (ReplaceField<SourceRecord> slim = new ReplaceField.Value<>();
+                StringConverter converter = new StringConverter()) {
+            slim.configure(Map.of("exclude", "ttl_ms"));
+            SourceRecord record = slim.apply(changes(task).get(0));
+            byte[] sent = converter.fromConnectData("bikes", record.valueSchema(), record.value());
+            KnownIssue.shows("value=[B@", () -> assertThat(sent).asString().contains("value=AAAA,"));
+        }
+    }
+
+    /** The worker dies just before it would save an offset, and its successor takes as long to save the first. */
+    @Test
+    void aLostWorkersTaskSavesAnOffsetBeforeTheConnectorFails() {
+        Map<String, ?> worker = new DistributedConfig(Map.of(
+                        "bootstrap.servers", "localhost:1",
+                        "group.id", "workers",
+                        "config.storage.topic", "configs",
+                        "offset.storage.topic", "offsets",
+                        "status.storage.topic", "statuses",
+                        "key.converter", StringConverter.class.getName(),
+                        "value.converter", StringConverter.class.getName()))
+                .values();
+        long silence = Stream.of(
+                        DistributedConfig.OFFSET_COMMIT_INTERVAL_MS_CONFIG,
+                        DistributedConfig.SESSION_TIMEOUT_MS_CONFIG,
+                        DistributedConfig.SCHEDULED_REBALANCE_MAX_DELAY_MS_CONFIG,
+                        DistributedConfig.REBALANCE_TIMEOUT_MS_CONFIG,
+                        DistributedConfig.OFFSET_COMMIT_INTERVAL_MS_CONFIG)
+                .mapToLong(name -> Long.parseLong(String.valueOf(worker.get(name))))
+                .sum();
+        assertThat(new SourceConfig(settings).getLong(SourceConfig.STALL)).isGreaterThan(silence);
     }
 
     @Test
