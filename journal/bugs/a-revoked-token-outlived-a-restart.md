@@ -13,3 +13,6 @@ Giving a copy up whenever servers have none would have ended open feeds at each 
 **Cost.** A checkpoint for each change of the grants. Such a gateway refuses all grants until the control range is back.
 
 **Test.** `RevocationScenarioTest.serversThatHaveRestartedWithoutTheControlRangeStillEndAStaleCopy`.
+
+**The fix brought a bug,** found by a model that read it. Once a copy was given up, open connections of valid grants were told that their token was revoked, which ends a Kafka task for good.
+Their bearer is now `Principal.UNKNOWN`, which servers and gateways answer with `unavailable` until the grants are back. The same test shows it, with `AuthorizationTest.withoutTheGrantsEveryRequestIsUnavailable`.

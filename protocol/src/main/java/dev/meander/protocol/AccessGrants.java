@@ -107,12 +107,12 @@ public final class AccessGrants {
     /** Whom the token stands for, as of each time that it is asked. Null if it is no grant's now. */
     public @Nullable Supplier<Principal> bearerOf(String token) {
         ByteString digest = ByteString.copyFrom(digest(token));
-        return find(digest).isRevoked() ? null : () -> find(digest);
+        return find(digest).rights().isEmpty() ? null : () -> find(digest);
     }
 
     private Principal find(ByteString digest) {
         Copy now = copy;
-        return now == null ? Principal.REVOKED : now.byDigest.getOrDefault(digest, Principal.REVOKED);
+        return now == null ? Principal.UNKNOWN : now.byDigest.getOrDefault(digest, Principal.REVOKED);
     }
 
     /** Of the table; null until it has one. */

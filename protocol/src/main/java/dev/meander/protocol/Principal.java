@@ -27,6 +27,9 @@ public record Principal(
     /** In the place of a grant that is no more. */
     public static final Principal REVOKED = new Principal("revoked", Access.GRANT, Set.of(), Set.of());
 
+    /** In the place of any grant while there is no copy of the grants. It may do nothing, but may try again. */
+    public static final Principal UNKNOWN = new Principal("unknown", Access.GRANT, Set.of(), Set.of());
+
     private static final int LAYERS_IN_MESSAGE = 8;
 
     private static final Map<Access, Principal> BUILT_IN =
@@ -61,7 +64,11 @@ public record Principal(
     }
 
     public boolean isRevoked() {
-        return rights.isEmpty();
+        return rights.isEmpty() && !isUnknown();
+    }
+
+    public boolean isUnknown() {
+        return equals(UNKNOWN);
     }
 
     public boolean isReadOnly() {
@@ -103,6 +110,9 @@ public record Principal(
 
     /** The words of a refusal. */
     public String mayNot(String what) {
+        if (isUnknown()) {
+            return AccessGrants.NOT_LOADED;
+        }
         return isRevoked() ? "the token has been revoked" : "the credentials \"" + name + "\" may not " + what;
     }
 }

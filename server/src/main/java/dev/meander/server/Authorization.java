@@ -1,6 +1,7 @@
 package dev.meander.server;
 
 import com.google.common.collect.Lists;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link.Access;
 import dev.meander.protocol.PackedItems;
@@ -29,6 +30,9 @@ final class Authorization {
 
     /** Null if the request may be carried out. */
     static Message.@Nullable Builder refusal(Principal caller, Message request) {
+        if (caller.isUnknown()) {
+            return Wire.failed(Failure.Code.UNAVAILABLE, AccessGrants.NOT_LOADED);
+        }
         String reason = whyNot(caller, request);
         if (reason == null) {
             return null;

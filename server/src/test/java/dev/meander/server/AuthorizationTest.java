@@ -1,6 +1,7 @@
 package dev.meander.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -99,6 +100,15 @@ class AuthorizationTest {
                 .containsExactlyInAnyOrder("map", "ping", "cancel", "end_import", "write");
         assertThat(Message.getDescriptor().getOneofs().getFirst().getFields())
                 .allMatch(body -> Authorization.refusal(Principal.REVOKED, emptyOf(body)) != null);
+    }
+
+    @Test
+    void withoutTheGrantsEveryRequestIsUnavailable() {
+        assertThat(Message.getDescriptor().getOneofs().getFirst().getFields())
+                .extracting(body -> requireNonNull(Authorization.refusal(Principal.UNKNOWN, emptyOf(body)))
+                        .getFailure()
+                        .getCode())
+                .containsOnly(Failure.Code.UNAVAILABLE);
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static dev.meander.sim.DropScenarios.begin;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.world.World.SECONDS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -10,6 +11,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.Principal;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.world.Computer;
@@ -24,6 +26,7 @@ import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,7 @@ class RevocationScenarioTest {
 
     @Test
     void serversThatHaveRestartedWithoutTheControlRangeStillEndAStaleCopy() {
+        Supplier<Principal> session = requireNonNull(copy.bearerOf("token"));
         revoke();
         stage.world.runFor(10 * SECONDS);
         List<Machine> control = stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL));
@@ -93,6 +97,14 @@ class RevocationScenarioTest {
         compareAfter(10);
 
         assertThat(copy.bearerOf("token")).isNull();
+        assertThat(session.get().whyNot(AccessGrant.Right.READ, List.of("bikes")))
+                .as("nobody here knows which grant has gone")
+                .isEqualTo(AccessGrants.NOT_LOADED);
+
+        control.forEach(Machine::start);
+        stage.rest();
+        renew();
+        assertThat(session.get().isRevoked()).isTrue();
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.meander.client.Watch;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
 import dev.meander.net.RemoteAddress;
+import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.LogText;
 import dev.meander.protocol.Principal;
 import dev.meander.wire.AccessGrant.Right;
@@ -221,7 +222,9 @@ public final class GuardedClient {
         return reason == null ? call.get() : CompletableFuture.failedFuture(refusal(reason));
     }
 
-    private static MeanderException refusal(String reason) {
-        return new MeanderException(ErrorCode.UNAUTHORIZED, reason, false);
+    /** For a reason that a {@link Principal} has given. */
+    public static MeanderException refusal(String reason) {
+        ErrorCode code = reason.equals(AccessGrants.NOT_LOADED) ? ErrorCode.UNAVAILABLE : ErrorCode.UNAUTHORIZED;
+        return new MeanderException(code, reason, false);
     }
 }

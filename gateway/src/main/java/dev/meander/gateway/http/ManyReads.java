@@ -121,7 +121,7 @@ final class ManyReads {
     private Target allowed(Target search) {
         String reason = caller.whyNot(Right.READ, search.layers());
         if (reason != null) {
-            throw new MeanderException(ErrorCode.UNAUTHORIZED, reason, false);
+            throw GuardedClient.refusal(reason);
         }
         return search;
     }

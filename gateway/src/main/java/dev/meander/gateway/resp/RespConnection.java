@@ -14,6 +14,8 @@ import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.common.Worker;
 import dev.meander.net.RemoteAddress;
 import dev.meander.net.SlowCallLog;
+import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Principal;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -159,7 +161,11 @@ public final class RespConnection extends Connection {
         if (!isLoggedIn()) {
             throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOAUTH Authentication required.");
         }
-        if (command.kind() == Command.Kind.WRITE && client().caller().isReadOnly()) {
+        Principal caller = client().caller();
+        if (caller.isUnknown()) {
+            throw GuardedClient.refusal(AccessGrants.NOT_LOADED);
+        }
+        if (command.kind() == Command.Kind.WRITE && caller.isReadOnly()) {
             throw new MeanderException(ErrorCode.UNAUTHORIZED, "NOPERM the token is read-only");
         }
         if (refused) {
