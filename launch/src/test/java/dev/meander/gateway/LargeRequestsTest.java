@@ -165,6 +165,24 @@ class LargeRequestsTest {
     }
 
     @Test
+    void theFencesOfACallerThatHasGoneHoldUpNoOthers() throws Exception {
+        try (Gateway gateway = gateway(options, 1 << 30)) {
+            int port = new Http(gateway).port();
+            // A gateway's first call is slow by itself.
+            long _ = nanosToWatchOneFence(port);
+            Http.open(port, fences(100_000)).close();
+
+            for (int call = 0; call < 200; call++) {
+                try (Socket small = Http.open(port, fences(1))) {
+                    small.setSoTimeout(500);
+                    assertThat(small.getInputStream().read()).isEqualTo('H');
+                }
+                Thread.sleep(Duration.ofMillis(50));
+            }
+        }
+    }
+
+    @Test
     void theFencesOfACallerThatHasGoneAreNotBuilt() throws Exception {
         try (Gateway gateway = gateway(options, 1 << 30)) {
             Http http = new Http(gateway);

@@ -178,7 +178,7 @@ class FeedScenarioTest {
         }
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MILLIS);
 
-        old.forEach(machine -> stage.drainAndStop(machine));
+        drainInTime(stage, old);
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(300);
@@ -219,7 +219,7 @@ class FeedScenarioTest {
         stage.cluster.machines.stream()
                 .filter(machine -> !stage.cluster.running().contains(machine))
                 .forEach(Machine::start);
-        old.forEach(machine -> stage.drainAndStop(machine));
+        drainInTime(stage, old);
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(1);
     }
@@ -310,7 +310,7 @@ class FeedScenarioTest {
         Stage stage = new Stage(30, 7, Map.of("history.mb", "1", "repair.after-ms", "3600000"));
         List<Machine> old = stage.cluster.holders(stage.cluster.rangeOf(IN_PARIS));
         fillHistory(stage);
-        old.forEach(machine -> stage.drainAndStop(machine));
+        drainInTime(stage, old);
 
         List<Machine> next = stage.cluster.running();
         next.forEach(machine -> machine.stop(true));
@@ -336,7 +336,7 @@ class FeedScenarioTest {
         stage.moveAway(IN_PARIS);
         stage.client.writeNow(new Edit(bike(1), PARIS, 200_000, Change.Condition.NONE));
         stage.cluster.network.setCensor(message -> message);
-        old.forEach(machine -> stage.drainAndStop(machine));
+        drainInTime(stage, old);
 
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(2);
@@ -952,6 +952,11 @@ class FeedScenarioTest {
         machine.start();
         stage.world.runFor(10 * SECONDS);
         stage.cluster.await("the repair", 120, () -> stage.cluster.fullyReplicated());
+    }
+
+    private static void drainInTime(Stage stage, List<Machine> machines) {
+        machines.forEach(stage::drainAndStop);
+        assertThat(stage.world.now()).isLessThan(600 * SECONDS);
     }
 
     private static void fillHistory(Stage stage) {

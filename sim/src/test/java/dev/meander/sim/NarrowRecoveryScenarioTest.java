@@ -56,6 +56,9 @@ class NarrowRecoveryScenarioTest {
     /** Every name that a scan has sent to the coordinator. */
     private final Set<String> sent = new HashSet<>();
 
+    /** Homes that an interrupted run has left held. They do not count in {@link #mostHomesHeld}. */
+    private List<Long> leftHeld = List.of();
+
     private int mostHomesHeld;
     private Predicate<Message> lost = _ -> false;
 
@@ -318,14 +321,18 @@ class NarrowRecoveryScenarioTest {
         first.interrupt();
         lost = _ -> false;
 
+        leftHeld = stage.cluster.ranges(Span.HOMES).stream()
+                .filter(home -> home.getHeldBy() != 0)
+                .map(RangeDescriptor::getId)
+                .toList();
+        assertThat(leftHeld).hasSize(1);
         mostHomesHeld = 0;
         operator.recover();
 
         assertThat(everything()).hasSize(BIKES - 1);
         assertAgreement();
-        assertThat(mostHomesHeld)
-                .isBetween(1, 2)
-                .isLessThan(stage.cluster.ranges(Span.HOMES).size());
+        assertThat(mostHomesHeld).isEqualTo(1);
+        assertThat(stage.cluster.ranges(Span.HOMES)).hasSizeGreaterThan(2);
     }
 
     private void arrange(long seed, Key ofDoomed) {
@@ -355,7 +362,7 @@ class NarrowRecoveryScenarioTest {
                         .getEvidenceList()
                         .forEach(each -> sent.add(ItemName.of(each.getName()).id()));
                 mostHomesHeld = Math.max(mostHomesHeld, (int) stage.cluster.ranges(Span.HOMES).stream()
-                        .filter(home -> home.getHeldBy() != 0)
+                        .filter(home -> home.getHeldBy() != 0 && !leftHeld.contains(home.getId()))
                         .count());
             }
         });

@@ -17,10 +17,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All layers share {@code history.mb}. */
 class SharedHistoryScenarioTest {
-    private final Stage stage = new Stage(1, 6, Map.of("history.mb", "1"));
+    private Stage stage;
 
     @Test
     void aReaderOfABusyLayerDoesNotEndAQuietOnesCursor() {
+        stage = new Stage(1, 3, Map.of("history.mb", "1"));
         Feed lockers = Feed.of("lockers");
         Feed resumed = lockers.after(
                 call(stage, client -> client.changes(lockers)).join().cursor());
@@ -38,6 +39,7 @@ class SharedHistoryScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theQuietLayerStaysWholeAndTheBusyOneExpires(boolean drained) {
+        stage = new Stage(1, 6, Map.of("history.mb", "1"));
         Feed lockers = fromNow("lockers");
         Feed bikes = fromNow("bikes");
         for (int i = 0; i < 3; i++) {

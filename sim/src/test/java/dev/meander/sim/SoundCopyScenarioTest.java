@@ -425,6 +425,8 @@ class SoundCopyScenarioTest {
 
         assertThat(at(PARIS)).extracting(hit -> hit.item().text()).containsExactly("kept");
         assertThat(findings.unsure().count()).isZero();
+        assertThat(findings.gone().count() + findings.setBack().count()).isZero();
+        assertThat(findings.lost().getFirst().copies().getFirst().damaged()).isTrue();
     }
 
     /** The search of remnants finds the sound copy only if it comes before the new range's snapshot. */

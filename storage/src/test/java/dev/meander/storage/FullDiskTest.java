@@ -264,7 +264,9 @@ class FullDiskTest {
             }
             driver.disk.checkpoint(unapplied, done::incrementAndGet);
 
-            await(driver, () -> done.get() == 1);
+            boolean room = driver.runUntil(() -> done.get() == 1, Duration.ofSeconds(3));
+            assertThat(driver.failures).isEmpty();
+            assertThat(room).as("room").isTrue();
         }
     }
 
