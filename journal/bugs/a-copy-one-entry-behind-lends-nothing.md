@@ -10,4 +10,6 @@
 
 **Cost.** Two fields in a survey, from cluster version 4.
 
-**Test.** `DoubtfulRowsScenarioTest.aCopyThatLacksOnlyTheEndOfTheLogLendsItsRowsWithoutAHome`.
+**What is left.** A copy that lacks any entry which the best one has applied is still not trusted, even if that entry changes no item.
+
+**Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`.
