@@ -20,3 +20,5 @@ The client then gives all the rest to one server, if one holds it all. So every 
 **Cost.** A cold search takes more read locks while it plans. It reads no more bytes in a round than it was allowed before.
 
 **Test.** `ColdRangesScenarioTest`. With 300 items, reads of 20 ms and a retention of 1 s, the search used to fail after 900 ms.
+
+**The fix had a bug,** which CI caught in `SmallColdRangesScenarioTest`. Where no two pieces fit in memory, what a search read ahead pushed out the piece that it stood at, in every round. Only a request's first round now reads into further ranges.

@@ -91,7 +91,8 @@ final class LeasedGround implements Ground {
     /** Asks for about so many bytes of what the search lacked. */
     void wantAbsent(boolean nearestFirst, long bytes) {
         Stop at = requireNonNull(stop);
-        if (!nearestFirst) {
+        // A further round means that the first brought nothing: what it read ahead has pushed out what it needed.
+        if (!nearestFirst && ranges.rounds() == 0) {
             holdAhead(at, bytes);
         }
         ColdPlan plan = plan(at.wanted, nearestFirst);
