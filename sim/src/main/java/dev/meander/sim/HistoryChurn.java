@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * does that of a small layer, however old.
  */
 final class HistoryChurn {
-    private static final int STEPS = 40;
+    private static final int STEPS = 54;
     private static final List<Point> PLACES =
             List.of(new Point(48.85, 2.35), new Point(-33.87, 151.21), new Point(40.7, -74), new Point(1.3, 103.8));
     private static final Feed BIKES = Feed.of("bikes");

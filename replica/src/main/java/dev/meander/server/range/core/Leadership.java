@@ -276,7 +276,7 @@ public final class Leadership {
 
     private boolean handOver(long node, long passedOver) {
         // A successor would begin the wait for that reader's lease all over again.
-        if (hasSilentReader() && !peers.shouldHandOver()) {
+        if (hasDepartingReader() && !peers.shouldHandOver()) {
             return false;
         }
         long best = 0;
@@ -307,8 +307,11 @@ public final class Leadership {
                 : raft.match(voter) > raft.match(other);
     }
 
-    private boolean hasSilentReader() {
-        return replica.descriptor().getReadersList().stream().anyMatch(reader -> peers.isOverdue(Ids.nodeOf(reader)));
+    /** One whose lease is being waited out, as its server is silent or about to stop. */
+    private boolean hasDepartingReader() {
+        return replica.descriptor().getReadersList().stream()
+                .map(Ids::nodeOf)
+                .anyMatch(node -> peers.isOverdue(node) || peers.isStopping(node));
     }
 
     /** Whether a change of the descriptor may be proposed. */
@@ -503,8 +506,8 @@ public final class Leadership {
     }
 
     private void split(List<Key> keys) {
-        // The parts' leaders would begin the wait for a silent reader's lease all over again.
-        if (!keys.isEmpty() && replica.replicated() && !hasSilentReader()) {
+        // The parts' leaders would begin the wait for that reader's lease all over again.
+        if (!keys.isEmpty() && replica.replicated() && !hasDepartingReader()) {
             take(RangeSplit.begin(
                     replica.descriptor(),
                     keys,
