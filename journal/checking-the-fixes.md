@@ -18,9 +18,36 @@ Of the 85 scripts of older bugs, 76 held. Two lacked a build of 0.2.0, and one c
 
 Models that had not made the changes read the tests that were changed. They found two checks of who waits dropped from `OutageScenarioTest`, a cross-check of numbers narrowed, and an excuse in the simulator too wide. Those were made strict again. These are still looser than in 0.5.0:
 
-- Three staged shutdowns in `OutageScenarioTest` accept a `vouch`, where they required healing.
+- Three staged shutdowns in `OutageScenarioTest` let some servers wait for a `vouch`, where all had to heal. They say which.
 - `meander check` allows a `vouch` whenever a zone of two or more stays down.
-- `AnswersTest` no longer checks that an outdated answer or a replaced disk counts as silent.
+- `FullDiskTest` logs a third of the free space where it logged 14 MiB, and has lost two cases of a start on a full disk.
+- Two expected failures of `GroundLimitsTest` became tests of their symptoms. A drop still turns some moves away once, and a repeated erasure still reads its range again.
+
+## The second pass
+
+Three new models tested a7183b2d for an hour, and four more tried to break the fixes that followed. The load was 5 to 60 for the first three, and up to 130 for the others.
+
+| Part | Found | Held |
+|---|---|---|
+| The core | 2: [a slow network](bugs/a-late-server-kept-its-leads.md), and `explain` | Over 100,000 writes under 130 faults fitted one order, and all 148 planted errors were caught. No call failed under a drain, a join, or one kill, pause or cut. 3,000 queries sent packets only to owners. Heaps and disks stayed flat for 30 minutes. |
+| Clients and connectors | 4: a hung-up write that undid a later one, two ends of a gateway, and a revoked token | 8 losses of power beside feeds, 5,068 watches beside 80 drops, and 56,684 writes through Kafka exactly once |
+| The operator's tools | 3: two losses of history, and an export's heap | A roll with the client and cursors of 0.5.0, and two exports of 6 million items |
+| The fixes of the gateway | 3, all caused by fixes, and all mended | 56 listings, 44 snapshots and 268 half-closed pipelines |
+| The fixes of feeds, grants and Kafka | 2, and 3 by reading. Four were caused by fixes: three were mended, and one fix was undone. | A roll from 0.5.0, and three kinds of restore |
+| The fixes of recovery and drops | 2 small ones | 94 drops through a roll, and 7 interrupted recoveries |
+| The fixes of full disks and slow networks | 1, which is older than the fixes | 8 fillings of a disk, and 12 slow links |
+
+Six of 10,000 fresh seeds failed on a7183b2d, from 20270109000 on. All were traced.
+
+| Seed | Cause | |
+|---|---|---|
+| 20270111152 | [The check was wrong](bugs/the-routing-check-missed-a-new-replica.md) | Mended |
+| 20270112001 | [`recover` stopped](bugs/recover-stops-and-must-be-run-again.md) | Fixed |
+| 20270113213 | [A watch's first search outlasted the notes](bugs/a-watch-never-became-ready.md) | Fixed |
+| 20270114160, 20270114493 | [A lagging copy lent nothing](bugs/a-copy-one-entry-behind-lends-nothing.md) | Fixed in part |
+| 20270118903 | [A replaced disk was missed](bugs/a-lost-disk-was-missed-after-an-outage.md) | Open |
+
+Any change of code changes what a seed does, so only the first was run again with its fix. No tester has run the fixes for bad blocks, for fast or paused clocks in a recovery, for kept rows, hung reads, notes, receipts or Kafka, nor the mends of what the last four found.
 
 The first and the last have been mended since. The shutdowns now work out from the times of the stops which servers must heal, and `AnswersTest` has both cases again. Nobody else has checked that yet.
 
@@ -36,11 +63,12 @@ This is not known yet. We ran three servers with 6 million items at 108,000 oper
 ## Leads that nobody has followed
 
 - A paused survivor never came back after SIGCONT, once in about 35 rounds. Its log was not kept.
-- With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0. The simulator has since [shown a cause](bugs/an-emptied-server-still-counts.md).
-- Before `meander upgrade`, servers seem to accept the `recover` of 0.5.0, which lacks the new rules.
-- A split skips a part that was removed before, and leaves its record of history. A new control leader that has heard from neither end of a copy may let a drain end early.
-- One grant can fill the room for bulky receipts. Those counts also start anew with each restart.
-- `anyHasFields` can wrongly say no across a restore of disks. A table's export then fails.
+- With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0. A checkpoint at each change of voters healed that in the simulator, but two other cases then failed, and it was left out untraced. The simulator has since [shown a cause](bugs/an-emptied-server-still-counts.md).
+- `LineLimit` refused a busy item's adds during a drain on busy cores, in three runs of three. 0.5.0 saved all in one run.
+- From reading: the control range's leader never calls `ClusterTime.checked`. One leap of its time may make all items of its term late after a recovery.
+- From reading: `LeaseHolder.waiters` grows with each scan while a range has no lease. `HomeLeader.overtaken` may refuse drops after a mend has called off a change. A damaged log may pass for an old disk, so that moves are refused.
+- From reading: a drop's `ERASE` records count against no limit until a checkpoint. `Backfill` skips the small layers while a dead server owes it anything.
+- Deep Redis pipelines met "range is behind with its writes" in three runs of five, and in none of three before the gateway's fixes.
 - Twelve servers with `memory.mb=3` were not healthy 120 s after their last fault. With `memory.mb=1`, half of the writes ended in doubt.
 - One put of 300 KB ended 438 of 1,000 watches as `overloaded`, with starved readers.
 - On a machine with a load of 110, `ShortRunTest` once had two probes that ended in doubt in an outage. That was before [its starvation](bugs/the-check-timed-its-own-threads.md) was ended.

@@ -6,6 +6,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [After one flipped bit under load, a server ran out of memory and never started again](a-bad-bit-keeps-a-server-from-starting.md)
 - [A dropped layer came back through a run with a bad index](a-bad-index-undoes-a-drop.md)
 - [A snapshot barrier left patches with fields in doubt](a-barrier-left-patches-in-doubt.md)
+- [Writes stayed paused after a barrier's time](a-barrier-outlasts-its-time.md)
 - [With more adds than one item takes, none was reported saved any more](a-busy-counter-left-every-add-in-doubt.md)
 - [`cancelDrain` returned before the cancel was committed](a-cancel-returned-before-its-commit.md)
 - [A cut polygon of half the globe or more was answered with the items outside it](a-cap-of-half-the-globe-was-inverted.md)
@@ -16,6 +17,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [With no room for rows, one part of a cold answer outlasts a short timeout](a-cold-part-outlasts-a-short-timeout.md)
 - [A write met a conflict that its item had never been in](a-conflict-for-a-deleted-item.md)
 - [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
+- [`recover` took out items that a sound copy had, one entry behind](a-copy-one-entry-behind-lends-nothing.md)
 - [A cursor that sleeps through 512 barriers expires](a-cursor-expires-after-512-barriers.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [One bad block in a home kept `recover` from naming any of its lost items](a-damaged-home-names-no-lost-item.md)
@@ -28,7 +30,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A drain stood still while a zone was out](a-drain-waited-for-a-zone.md)
 - [A drop of a layer in use said that it had deleted nothing](a-drop-counts-too-few.md)
 - [A restore said "complete" after a drop had deleted items that expire](a-drop-emptied-part-of-a-restore.md)
-- [A dropped layer stays closed while its own home keeps changing its leader (open)](a-drop-starts-its-erasures-again.md)
+- [A dropped layer stayed closed while its own home kept changing its leader](a-drop-starts-its-erasures-again.md)
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
 - [An upsert that added to a field brought back the number of a dropped item](a-dropped-sum-comes-back.md)
@@ -42,6 +44,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
+- [A full server logged more than it could retire, and stayed full](a-full-servers-log-takes-its-room.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A gateway went on trying a write whose caller had hung up](a-gateway-retried-for-callers-that-had-gone.md)
 - [A get missed a saved item after a lone server's disk had hung](a-get-missed-an-item-after-a-hung-disk.md)
@@ -53,9 +56,11 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A late drop deleted what had been put after its repeat](a-late-drop-after-the-clock-went-back.md)
 - [A slowly read stream failed as too large beside a stadium](a-late-page-carried-every-note.md)
 - [All items expired early when most machines rebooted with clocks ahead, and one returned late](a-late-reboot-expires-all.md)
+- [One server with a slow network failed half of all searches](a-late-server-kept-its-leads.md)
 - [A write in doubt took effect after a later one, once a recovery had lost the receipt](a-late-write-outlives-its-receipt.md)
 - [A search that named its layer crawled over large cold items](a-layers-cold-search-crawled.md)
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
+- [A lease remembered only its last waiter, and a scan went on after its timeout](a-lease-forgot-its-waiters.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
 - [A load can take twice its timeout (open)](a-load-takes-two-timeouts.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
@@ -63,12 +68,14 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
 - [A paused machine made new items expire at once, if the other servers were down during its pause](a-lone-paused-survivor-expires-early.md)
 - [A loss of power took the history's folder](a-loss-of-power-took-the-historys-folder.md)
+- [A disk that had long been replaced was missed after a loss of power](a-lost-disk-was-missed-after-an-outage.md)
 - [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
 - [After a merge amid a drop, `recover` brought dropped items back](a-merge-passes-for-an-erasure.md)
 - [A voter that missed a split waited for the neighbour](a-missed-split-waits-for-the-neighbour.md)
 - [An item that moved into a bad block was lost, beside a copy of it](a-mover-into-a-bad-block-is-lost.md)
 - [A nearest search of 10 MB was refused as too large, if its items lay in a pile](a-nearest-search-of-a-pile-was-too-large.md)
 - [A new cluster refused writes for want of its quorum](a-new-cluster-lacks-its-quorum.md)
+- [A new control leader ended a drain early](a-new-control-leader-ended-a-drain-early.md)
 - [A new Kafka task loses deletes when it crashes](a-new-kafka-task-loses-deletes.md)
 - [`battery>30` matched the text "unknown"](a-number-is-below-every-word.md)
 - [A bulk insert could be logged in an entry that no frame holds](a-padded-insert.md)
@@ -79,8 +86,9 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [The map gave every caller the position of a busy item](a-range-splits-at-its-busiest-item.md)
 - [A read token made `status` report a problem, and so blocked rolling restarts](a-read-token-blocked-rolling-restarts.md)
 - [A read token stopped every server](a-read-token-stopped-every-server.md)
-- [A token that may only read one layer can end other layers' cursors (open)](a-reader-ends-others-cursors.md)
-- [An item expires early after a pause and the loss of its home](a-rebuilt-home-expires-early.md)
+- [A token that may only read one layer can end other layers' cursors](a-reader-ends-others-cursors.md)
+- [An item expired early after a pause and the loss of its home](a-rebuilt-home-expires-early.md)
+- [A recorder that cannot log stops all writes beside a dead zone](a-recorder-that-cannot-log-stops-writes.md)
 - [A recorder was an old copy too](a-recorder-was-an-old-copy-too.md)
 - [A recovery began the cluster's time anew](a-recovery-began-the-time-anew.md)
 - [A refused write named its home, which was sound](a-refusal-named-a-sound-home.md)
@@ -96,14 +104,17 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A restored zone confirmed itself](a-restored-zone-confirmed-itself.md)
 - [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
 - [After a recovery, fast clocks expired items early](a-revived-home-follows-fast-clocks.md)
+- [A revoked token outlived a restart without the control range](a-revoked-token-outlived-a-restart.md)
+- [A second drain released the only copy of the history](a-second-drain-released-the-history.md)
 - [A write that a query had shown vanished with an old copy of a disk](a-seen-write-vanishes.md)
 - [A server claimed history that it never had](a-server-claimed-history-that-it-never-had.md)
 - [With more shares than parts, the last said that a complete restore was not](a-share-without-parts-says-incomplete.md)
 - [After `recover`, some items took no write any more](a-short-hold-strands-pending-writes.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
-- [The split of a range with very many notes runs its server out of memory (open)](a-split-copies-all-notes.md)
+- [The split of a range with very many notes ran its server out of memory](a-split-copies-all-notes.md)
 - [A home's split failed a load at once, if its timeout was short](a-split-fails-a-short-load.md)
+- [A split left a removed part's record of history](a-split-left-a-removed-parts-tenure.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
@@ -118,6 +129,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A command that was waiting reached another copy of its local cluster](a-waiting-command-reaches-a-copy.md)
 - [A waiting feed counted the records that it had dropped](a-waiting-feed-counted-what-it-had-dropped.md)
 - [A waiting recorder stopped the queries of other ranges](a-waiting-recorder-stopped-queries.md)
+- [A watch never became ready](a-watch-never-became-ready.md)
 - [A watch of no ground ends all others](a-watch-of-no-ground-ends-all-others.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
 - [A nearest search gave more items than its limit](a-whole-reply-skipped-the-limit.md)
@@ -129,14 +141,17 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server that was just emptied still counts after a loss of power](an-emptied-server-still-counts.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)
 - [A doubt that had ended came back with the next start](an-ended-doubt-came-back.md)
+- [An export of small items ran out of a heap of 64 MB](an-export-outgrows-a-small-heap.md)
 - [An export that spanned a restore of disks ended well, with items missing and twice](an-export-spanned-a-restore.md)
 - [A client that was cut off inside an event resumed after it](an-id-came-before-its-event.md)
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
 - [An import under many watches silenced all others](an-import-silenced-all-watches.md)
+- [After an interrupted run, `recover` held every home](an-interrupted-recovery-holds-every-home.md)
 - [An isolated leader kept its range](an-isolated-leader-kept-its-range.md)
 - [An item was both set back and in the file of unsure items](an-item-is-set-back-and-unsure.md)
 - [An old build failed on an upgraded folder with a parser's error](an-old-build-called-a-folder-corrupt.md)
 - [An old cursor never expired](an-old-cursor-never-expired.md)
+- [Servers obeyed the `recover` of 0.5.0 until the upgrade](an-old-recover-runs-before-the-upgrade.md)
 - [An older copy lent for a bad block, though a newer one was at hand](an-older-copy-lent-for-a-bad-block.md)
 - [An outage of 12 s ended a browser's watch for good](an-outage-ended-a-browsers-watch.md)
 - [One range without a majority left every write of a load in doubt](an-outage-leaves-loads-in-doubt.md)
@@ -151,7 +166,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Items were deleted early when most wall clocks leapt ahead](clocks-that-leap-delete-early.md)
 - [Disks restored from copies 20 ms apart passed as healthy, and an item stayed at two places](close-copies-pass-as-healthy.md)
 - [Beyond memory, a page read everything before its cursor](cold-page-reads-all-before-it.md)
-- [Cold ranges are searched one by one](cold-ranges-are-searched-one-by-one.md)
+- [Cold ranges were searched one by one](cold-ranges-are-searched-one-by-one.md)
 - [A search of ground on the disk gave the positions of other layers' items](cold-searches-show-other-keys.md)
 - [`--cluster DIR` ran on whichever cluster had its ports](command-runs-on-other-local-cluster.md)
 - [Servers on copies of a cluster's folders had the originals' sound disks given up](copied-folders-condemn-their-originals.md)
@@ -171,13 +186,14 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A write in doubt left later writes in doubt, long after they should have been refused](doubt-spreads-to-later-writes.md)
 - [A drained server took data again](drained-server-takes-data-again.md)
 - [A drop in doubt stayed partial for good](drop-in-doubt-stays-partial.md)
-- [Frequent drops make other layers' moves time out (open)](drops-starve-other-layers-moves.md)
+- [Frequent drops made other layers' moves time out](drops-starve-other-layers-moves.md)
 - [Seeds that came back empty founded a second cluster](empty-seeds-found-second-cluster.md)
 - [Errors passed a file's escape sequences to the terminal](errors-print-escapes.md)
 - [Python's requests garbled a watch's names, and cut its events in two](events-garbled-in-python.md)
 - [An import with repeated ids halted servers that were short of memory](evicted-under-a-job.md)
 - [`expire` skips a second outage](expire-skips-a-second-outage.md)
 - [On slow disks expiry fell ever further behind](expiry-starves-on-slow-disks.md)
+- [`explain` left out a server that the search had been sent to](explain-omits-a-warming-server.md)
 - [`explain` left out the server through which a search was sent](explain-omits-the-relay.md)
 - [`explain` left out the witness of a search](explain-omits-the-witness.md)
 - [`export /dev/stdout >> file` replaced the file](export-to-dev-stdout-replaces-file.md)
@@ -198,8 +214,10 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A gateway went on polling the feed for callers that had hung up](gone-callers-kept-polling.md)
 - [A cluster that had grown from one server was healthy with one replica](grown-cluster-healthy-with-one-replica.md)
 - [A gzip file ended silently at a damaged member](gzip-ends-at-damaged-member.md)
+- [`status --wait` passed before a new disk had the history](healthy-before-the-history-was-copied.md)
 - [The holders changed, and changed back](holders-changed-and-changed-back.md)
 - [A leader whose checkpoints hung refused writes, beside two sound replicas](hung-checkpoints-refuse-writes.md)
+- [A server whose reads hung still counted for a majority](hung-reads-count-for-a-majority.md)
 - [A leader whose disk stopped answering reads kept its ranges, and their writes failed for good](hung-reads-stall-writes.md)
 - [64 idle connections locked a server's probes out](idle-connections-locked-probes-out.md)
 - [An idle server whose reads hung stayed ready and healthy](idle-server-hides-hung-reads.md)
@@ -233,13 +251,14 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Usual settings of Connect kept the first heartbeat, and so all changes, from being sent](kafka-heartbeat-blocks-start.md)
 - [A large value stopped the Kafka source, or was left out](kafka-large-value-left-out.md)
 - [A task waited for ever once a new cluster had the same addresses](kafka-silent-after-new-cluster.md)
+- [The Kafka source was RUNNING and silent without its topic](kafka-silent-without-a-topic.md)
 - [`StringConverter` sent an array's address for the value](kafka-string-converter-loses-value.md)
 - [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Large pages of changes killed the gateway](large-pages-of-changes-killed-the-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
-- [Large requests exhaust or hold up a gateway](large-requests-at-the-gateway.md)
+- [Large requests exhausted or held up a gateway](large-requests-at-the-gateway.md)
 - [A search over large values filled the client's heap before `maxAnswerBytes` stopped it](large-values-overfill-a-clients-heap.md)
 - [Under ZGC, large replies filled a small heap before `maxAnswerBytes` stopped them](large-values-overfill-a-small-zgc-heap.md)
 - [Clocks that were set back could make items an hour late, not five minutes](late-expiry-after-short-leaders.md)
@@ -262,14 +281,17 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An import held a list inside another list's element in memory](nested-lists-are-held-whole.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
 - [New folders were not synced into their parents](new-folders-not-synced.md)
+- [A range whose leader kept changing forgot no notes or receipts](new-leaders-forgot-no-notes.md)
 - [A server that restarted while most were out refused writes with a time to live](no-time-while-most-servers-are-out.md)
 - [Notes could outgrow memory, and then moves ended in doubt](notes-outgrow-memory.md)
 - [Old copies in two zones confirmed each other](old-copies-in-two-zones.md)
 - [A drop that had timed out deleted items that were put after its repeat had succeeded](old-drop-deletes-reloaded-layer.md)
+- [In history that 0.5.0 wrote, a small layer counts as large](old-history-counts-a-small-layer-as-large.md)
 - [`recover` took an old home for a damaged one, and brought deleted items back](old-home-undoes-deletes.md)
 - [The `recover` of 0.3.0 gave up a running server of an upgraded cluster](old-recover-gives-up-a-survivor.md)
 - [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
 - [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
+- [One layer could take all the room for bulky receipts](one-layer-took-all-room-for-receipts.md)
 - [One put blocked a call of overlapping fences](one-put-blocked-overlapping-fences.md)
 - [One reboot lost the time of a whole stop](one-reboot-lost-a-whole-stop.md)
 - [One server's wrong clock took the time from a backup's items, and added it to new ones](one-wrong-clock-changes-time-left.md)
@@ -279,13 +301,16 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
 - [Searches answered from a cluster that was only partly restored](part-of-a-restore-passes-for-all.md)
+- [A small batch of patches of large items ends in doubt (open)](patches-of-large-items-end-in-doubt.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
 - [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
+- [A pending change kept its whole request in memory](pending-changes-kept-their-requests.md)
 - [`recover --plan` went on past bad blocks that it found after its fence](plan-ignores-later-bad-blocks.md)
 - [A burst of hard polygons stops a cluster](polygons-stop-a-cluster.md)
 - [A plain object's id was replaced by one under `properties`](properties-replace-a-plain-objects-id.md)
 - [An HTTP put lost the fields after the 33rd member](put-drops-late-fields.md)
 - [A client throttled quiet ground along with a crowd](quiet-ground-throttled-with-crowd.md)
+- [The bounds of ranges show where other layers' items are piled (open)](range-bounds-show-a-pile.md)
 - [A range that `recover` founded twice lost the items that had moved to it](range-founded-twice-loses-movers.md)
 - [Without follower reads, one broken link from a client failed a range's searches](reads-took-no-detour.md)
 - [An empty disk was ready before it had any range](ready-before-refill.md)
@@ -298,7 +323,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`recover` threw away the last row of an item that had moved to lost ground](recover-drops-a-row-that-shows-through.md)
 - [`recover` let a server join whose build was too old, and stopped when that did](recover-enlists-too-old-a-build.md)
 - [`recover` erased the other sound copies while the new range had only one](recover-erases-the-other-copies.md)
-- [A recovery from copies older than 64 drops brings a dropped layer's items back](recover-forgets-an-old-drop.md)
+- [A recovery from copies older than 64 drops brought a dropped layer's items back](recover-forgets-an-old-drop.md)
 - [`recover` made voters of servers that were too full to take the rows](recover-founds-on-full-disks.md)
 - [`recover` gave up a server that ran, and that only the command could not use](recover-gives-up-a-running-server.md)
 - [`recover` gave up a survivor that failed while it ran](recover-gives-up-a-survivor.md)
@@ -316,6 +341,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`recover` put back old rows whose items may have been deleted](recover-revives-rows-without-proof.md)
 - [`recover` ran out of memory on long ids, while it held every home](recover-runs-out-of-memory.md)
 - [`recover` stops at a range that loses its majority just after the first survey](recover-stops-amid-a-move.md)
+- [`recover` stopped for a slow lender, a restart, or a replaced replica](recover-stops-and-must-be-run-again.md)
 - [`recover` stops if it must search a server that has just restarted](recover-stops-at-a-restarted-server.md)
 - [`recover` held every home, and then stopped at ground that had no room](recover-stops-at-ground-without-room.md)
 - [`recover` printed a plan for a sound cluster](recover-takes-a-drop-for-a-disagreement.md)
@@ -354,6 +380,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [With slow checkpoints and writes going on, no export or backup got on](slow-checkpoints-stop-a-backup.md)
 - [With a low rate and large pieces, an empty server was never filled](slow-copies-never-end.md)
 - [A restore from snapshots lost items that were saved before any of them](snapshots-lose-movers.md)
+- [A clean stop paused writes for a second while ground was splitting](splits-kept-a-stopping-reader.md)
 - [A restore that stalled before its last step ended a later restore](stalled-restore-ends-a-later-one.md)
 - [Watches that are not read fail the others](stalled-watches-fail-the-others.md)
 - [A loss of power during a start destroyed synced groups of the log](start-tears-synced-groups.md)
@@ -368,7 +395,9 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`meander check` blamed the client for the wait of its own threads](the-check-timed-its-own-threads.md)
 - [The simulator counted a replaced disk for the quorum](the-checker-counted-a-replaced-disk.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
+- [`anyHasFields` said no across a restore of disks](the-look-for-fields-missed-a-restore.md)
 - [The live map showed deleted items as current](the-map-showed-the-past-as-current.md)
+- [The simulator blamed a query for going to a replica that was new](the-routing-check-missed-a-new-replica.md)
 - [The simulator took a right answer of `getAll` for stale](the-simulator-timed-many-gets-late.md)
 - [The start-up cache stopped commands without a word](the-start-up-cache-stopped-commands.md)
 - [A load in doubt refilled a layer after its own client had dropped it](threads-with-different-clocks.md)
@@ -389,6 +418,6 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`vouch` ended the doubt about a decayed end of the log](vouch-ends-a-doubt.md)
 - [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
 - [Without a control range, `status` showed a waiting server as up](waiting-server-shows-as-up.md)
-- [Writes before a salvage displace the last row of an item](writes-displace-a-kept-row.md)
+- [Writes before a salvage displaced the last row of an item](writes-displace-a-kept-row.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)
 - [A few writes were refused as a zone returned](writes-refused-as-a-zone-returns.md)

@@ -10,6 +10,6 @@
 
 **Cost.** Two fields in a survey, from cluster version 4.
 
-**What is left.** A copy that lacks any entry which the best one has applied is still not trusted, even if that entry changes no item.
+**What is left.** A copy that lacks any entry which the best one has applied is still not trusted, even if that entry changes no item. `DoubtfulRowsScenarioTest` has an expected failure, which is probably that case.
 
 **Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`.

@@ -7,7 +7,7 @@
 **Cause.** A server was judged by its silence alone, and late batches still come every 0.3 s. So it kept its leads. But a lease runs from the asking, and each of its grants was over when it came. Not even the two sound replicas could answer.
 
 **Fix.** A server whose loop is on time, and whose round trips to all its peers keep taking over a beat, is a [straggler](../stragglers.md). It hands over its leads and gets no leases. The rules for stragglers already keep
-all servers in place when all are slow. A transfer of the lead takes a round trip and has one election's time, so where it runs out, such a server steps down and the others elect.
+all servers in place while all are slow, though a tester saw one step aside for 4 s as that began. A transfer of the lead takes a round trip and has one election's time, so where it runs out, such a server steps down and the others elect.
 
 **Wrong turns.** We first took `SimNetwork.lag` to set a delay, where it adds one. Our ramp to 0.7 s was one to 7 s. That is how we saw that transfers alone are not enough: one home stayed on the late server for 14 s.
 

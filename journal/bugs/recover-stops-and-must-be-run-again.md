@@ -8,6 +8,8 @@
 | "it has restarted" | A server forgets its fence and its loans when it restarts. | The command begins a new run, as after an interruption, and holds it to the plan that was agreed. Going on within the old run would leave its calls and unfounded ranges about. |
 | "the copy of range is gone, or is not sealed" | A lagging replica was erased, and its range then put a new one on that server. The test for an erased copy went by the range alone. | It goes by the replica. |
 
-**Cost.** After a restart, the table that is printed at the end lacks the ranges that were founded before it. A fourth restart still stops the command.
+**Cost.** A fourth restart still stops the command.
+
+**The fix had a bug,** which a model found while trying to break it. The new run's report lacked the servers that the first had given up, and the ranges that it had founded. It now continues from the first one's.
 
 **Test.** `DoubtfulRowsScenarioTest.aRunOutlastsASlowLender` and `aRunOutlastsARestartDuringTheFounding`, and `UnsureRowsScenarioTest.aLaggingCopyThatIsErasedMeanwhileDoesNotStopTheRun`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a split comes up to one lease later.
 
-**Test.** `StopBesideSplitsScenarioTest`.
+**Test.** `StopBesideSplitsScenarioTest`. Its first form passed without the fix: items in random order spread over the parts, which then split ever more seldom. It now writes them in the order of their keys.

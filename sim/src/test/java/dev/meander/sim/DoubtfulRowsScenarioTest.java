@@ -16,6 +16,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,25 @@ class DoubtfulRowsScenarioTest {
     }
 
     @Test
+    void soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing() {
+        lagging.stop(false);
+        for (int absent = 2; absent < 40; absent++) {
+            stage.client.writeNow(new Edit(bike(absent), null, 0, Condition.NONE));
+        }
+        stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE));
+        stopAll();
+        best.drive.damage(Span.GROUND);
+        best.drive.damage(Span.HOMES);
+
+        Findings findings = recover();
+
+        assertThat(served()).doesNotContain("b0");
+        KnownIssue.shows(
+                "unsure items",
+                () -> assertThat(findings.unsure().first()).as("unsure items").doesNotContain(bike(1).stored()));
+    }
+
+    @Test
     void aRunOutlastsASlowLender() {
         deleteAfterASnapshot();
         best.drive.damage(Span.GROUND);
@@ -178,13 +198,16 @@ class DoubtfulRowsScenarioTest {
     void aRunOutlastsARestartDuringTheFounding() {
         deleteAfterASnapshot();
         stage.cluster.machines.forEach(Machine::start);
-        Operator.Run run = operator.begin(true);
+        Findings plan = operator.look();
+        Operator.Run run = operator.carryOut(plan);
         stage.cluster.await("the founding", 120, () -> run.hasSaid("Founding"));
         best.stop(false);
         best.start();
 
-        run.await();
+        Findings findings = run.await();
 
+        assertThat(findings.givenUp()).isNotEmpty().containsAll(plan.givenUp());
+        assertThat(findings.lost()).hasSameSizeAs(plan.lost());
         assertThat(served()).containsExactly("b1");
     }
 

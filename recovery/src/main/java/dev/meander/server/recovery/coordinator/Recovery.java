@@ -128,6 +128,7 @@ public final class Recovery {
                     progress.accept("A server has restarted, so the recovery begins again");
                     Recovery next = successor.get();
                     next.inherited = lost.consent;
+                    next.report.continueFrom(report);
                     next.restarts = restarts + 1;
                     return next.start(plan, salvage, show);
                 });

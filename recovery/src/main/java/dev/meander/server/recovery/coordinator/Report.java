@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.meander.geo.Span;
+import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one run's {@link Findings}. */
@@ -40,6 +42,7 @@ final class Report {
 
     private final Set<String> givenUp = new TreeSet<>();
     private List<Findings.LostRange> lost = List.of();
+    private List<Findings.LostRange> lostEarlier = List.of();
     private List<String> unreadable = List.of();
     private boolean unfinished;
     private long disagreements;
@@ -62,6 +65,19 @@ final class Report {
         unreadable = census.answers().values().stream()
                 .flatMap(survey -> survey.getUnreadableList().stream()
                         .map(folder -> survey.getSelf().getName() + ": " + folder))
+                .toList();
+    }
+
+    /** This run has begun that one again, and its plans lack what that one had done. */
+    void continueFrom(Report earlier) {
+        givenUp.addAll(earlier.givenUp);
+        lostEarlier = earlier.allLost();
+    }
+
+    private List<Findings.LostRange> allLost() {
+        SpanSet stillLost = new SpanSet();
+        lost.forEach(range -> stillLost.add(range.span()));
+        return Stream.concat(lostEarlier.stream().filter(range -> !stillLost.overlaps(range.span())), lost.stream())
                 .toList();
     }
 
@@ -107,7 +123,7 @@ final class Report {
 
     Findings findings() {
         return new Findings(
-                lost,
+                allLost(),
                 needsRepair() || damageLists.hasInherited() ? code : "",
                 restored,
                 List.copyOf(givenUp),
