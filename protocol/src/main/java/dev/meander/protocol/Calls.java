@@ -238,6 +238,14 @@ public final class Calls {
         }
     }
 
+    /** Likewise, unless the link is new or something has lately come on it. */
+    public void disconnectIfSilent(String address) {
+        Connection connection = connections.get(address);
+        if (connection != null) {
+            connection.closeIfSilent();
+        }
+    }
+
     /** Closes every link. */
     public void close() {
         connections.values().forEach(connection -> connection.link.close());
@@ -300,10 +308,7 @@ public final class Calls {
         }
         Connection connection = call.connection;
         boolean unsent = connection.unsent.removeIf(message -> message.getCall() == id);
-        if (!connection.closed && loop.nanos() - connection.heardNanos > SILENCE_NANOS) {
-            // After a partition, a new connection recovers sooner than TCP's backed-off retransmission.
-            connection.link.close();
-        }
+        connection.closeIfSilent();
         Failure.Code code = unsent ? Failure.Code.NOT_SENT : Failure.Code.IN_DOUBT;
         call.onReply.accept(
                 Wire.failed(code, connection.address + ": " + reason).build());
@@ -344,6 +349,13 @@ public final class Calls {
             this.link = adopted;
             this.open = true;
             this.introduced = true;
+        }
+
+        /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
+        void closeIfSilent() {
+            if (!closed && loop.nanos() - heardNanos > SILENCE_NANOS) {
+                link.close();
+            }
         }
 
         boolean offer(Message.Builder next) {

@@ -35,7 +35,6 @@ final class Peer implements Quiescence.Peer {
     long sentNanos = NEVER;
     long heardNanos = NEVER;
     long heardTick = NEVER;
-    long reconnectedNanos;
     boolean full;
     boolean stopping;
     boolean diskSlow;
