@@ -41,6 +41,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A cursor of fences did not pass between HTTP and Java](a-fence-cursor-held-in-one-door-only.md)
 - [A fetch of many cold keys pushed its own first key out of memory](a-fetch-pushed-out-its-own-first-key.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
+- [Reads failed beside a full follower and a dead server](a-full-follower-blocks-reads.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
@@ -110,6 +111,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server claimed history that it never had](a-server-claimed-history-that-it-never-had.md)
 - [With more shares than parts, the last said that a complete restore was not](a-share-without-parts-says-incomplete.md)
 - [After `recover`, some items took no write any more](a-short-hold-strands-pending-writes.md)
+- [A silent node broke the link of another at its address](a-silent-node-broke-its-successors-link.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)
 - [The split of a range with very many notes ran its server out of memory](a-split-copies-all-notes.md)
