@@ -64,6 +64,7 @@ This is not known yet. We ran three servers with 6 million items at 108,000 oper
 
 - A paused survivor never came back after SIGCONT, once in about 35 rounds. Its log was not kept.
 - With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0. A checkpoint at each change of voters healed that in the simulator, but two other cases then failed, and it was left out untraced. The simulator has since [shown a cause](bugs/an-emptied-server-still-counts.md).
+- [Redialling at other moments](bugs/a-silent-node-broke-its-successors-link.md) failed one call at a zone's return, and hid a mutation.
 - `LineLimit` refused a busy item's adds during a drain on busy cores, in three runs of three. 0.5.0 saved all in one run.
 - From reading: the control range's leader never calls `ClusterTime.checked`. One leap of its time may make all items of its term late after a recovery.
 - From reading: `LeaseHolder.waiters` grows with each scan while a range has no lease. `HomeLeader.overtaken` may refuse drops after a mend has called off a change. A damaged log may pass for an old disk, so that moves are refused.

@@ -7,8 +7,11 @@ and the control range was down, so nothing listed the empty disk's node as repla
 
 **Wrong guesses.** The new rule by which a distant server steps aside, the new check of room for copies, and a bad block under the copy.
 
-**Fix.** The link is closed only if nothing at all has come on it for 3 s, by the same code as after a late call.
+**Fix.** The link is left alone while another node at that address is heard.
 
-**Cost.** A link that still delivers in one direction is no longer dialled anew for a peer's silence.
+**A first fix failed.** It closed a link only once nothing at all had come on it for 3 s, which also changed when links are dialled during a partition. One call then failed as a zone of slowed servers returned
+(`SharedOverloadScenarioTest`), and no test caught the mutation `passing-holders`. We did not trace either. So both may rest on the moment of redialling, and that call may be able to fail with the old rule too.
+
+**Cost.** None.
 
 **Test.** `SharedAddressScenarioTest`. It has not been shown on real processes.

@@ -238,14 +238,6 @@ public final class Calls {
         }
     }
 
-    /** Likewise, unless the link is new or something has lately come on it. */
-    public void disconnectIfSilent(String address) {
-        Connection connection = connections.get(address);
-        if (connection != null) {
-            connection.closeIfSilent();
-        }
-    }
-
     /** Closes every link. */
     public void close() {
         connections.values().forEach(connection -> connection.link.close());
@@ -308,7 +300,10 @@ public final class Calls {
         }
         Connection connection = call.connection;
         boolean unsent = connection.unsent.removeIf(message -> message.getCall() == id);
-        connection.closeIfSilent();
+        if (!connection.closed && loop.nanos() - connection.heardNanos > SILENCE_NANOS) {
+            // After a partition, a new connection recovers sooner than TCP's backed-off retransmission.
+            connection.link.close();
+        }
         Failure.Code code = unsent ? Failure.Code.NOT_SENT : Failure.Code.IN_DOUBT;
         call.onReply.accept(
                 Wire.failed(code, connection.address + ": " + reason).build());
@@ -349,13 +344,6 @@ public final class Calls {
             this.link = adopted;
             this.open = true;
             this.introduced = true;
-        }
-
-        /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
-        void closeIfSilent() {
-            if (!closed && loop.nanos() - heardNanos > SILENCE_NANOS) {
-                link.close();
-            }
         }
 
         boolean offer(Message.Builder next) {

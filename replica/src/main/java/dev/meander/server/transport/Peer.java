@@ -35,6 +35,7 @@ final class Peer implements Quiescence.Peer {
     long sentNanos = NEVER;
     long heardNanos = NEVER;
     long heardTick = NEVER;
+    long reconnectedNanos;
     boolean full;
     boolean stopping;
     boolean diskSlow;

@@ -29,7 +29,7 @@ public final class Peers {
     /** The two clocks differ in rate, so an echo that was held for longer would blur the round trip. */
     private static final long MAX_HELD_NANOS = 50_000_000;
 
-    private static final long RECONNECT_NANOS = 6_000_000_000L;
+    private static final long RECONNECT_NANOS = 3_000_000_000L;
 
     /** What it needs of its own server. */
     public interface Host {
@@ -272,8 +272,9 @@ public final class Peers {
             }
             calm &= peer.takeCalm(tick);
             failedNanos = peer.silentTicks(tick) == intervals.election() ? nowNanos : failedNanos;
-            if (peer.silentTicks(tick) * tickNanos > RECONNECT_NANOS) {
-                reconnect(peer);
+            if (peer.silentTicks(tick) * tickNanos > 2 * RECONNECT_NANOS
+                    && nowNanos - peer.reconnectedNanos > RECONNECT_NANOS) {
+                reconnect(peer, nowNanos);
             }
         }
         catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos();
@@ -316,14 +317,21 @@ public final class Peers {
                 && (!starvation.isStraggling() || peer.node < services.node());
     }
 
-    /** The link must be silent too, since another node may have this one's address by now. */
-    private void reconnect(Peer peer) {
+    /** After a partition, a new connection recovers sooner than TCP's backed-off retransmission. */
+    private void reconnect(Peer peer, long nowNanos) {
+        peer.reconnectedNanos = nowNanos;
         String address = services.addressOf(peer.node);
         Server server = services.map().server(peer.node);
         // The address of a replaced disk is most often that of its successor, whose link is sound.
-        if (address != null && server != null && server.getState() != Server.State.REPLACED) {
-            services.calls().disconnectIfSilent(address);
+        if (address != null && server != null && server.getState() != Server.State.REPLACED && !isHeard(address)) {
+            services.calls().disconnect(address);
         }
+    }
+
+    /** Another node may have a silent one's address before the control range says so. */
+    private boolean isHeard(String address) {
+        return peers.values().stream()
+                .anyMatch(peer -> isInTouch(peer) && address.equals(services.addressOf(peer.node)));
     }
 
     private void transmit(Peer peer) {
