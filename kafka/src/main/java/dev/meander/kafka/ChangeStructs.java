@@ -77,6 +77,13 @@ final class ChangeStructs {
                 .put("value", cursor.getBytes(UTF_8));
     }
 
+    /** @param plain whether to make it as a transform would, without a text of its own */
+    static Struct withValue(Struct change, Object value, boolean plain) {
+        Struct copy = plain ? new Struct(VALUE) : new Printable();
+        VALUE.fields().forEach(field -> copy.put(field, change.get(field)));
+        return copy.put("value", value);
+    }
+
     private static Map<String, Object> fields(Item item, Class<?> type) {
         return Maps.filterValues(item.fields(), type::isInstance);
     }

@@ -38,6 +38,10 @@ public final class MeanderSourceTask extends SourceTask {
 
     private @Nullable SourceConfig config;
     private @Nullable MeanderClient client;
+
+    /** Only with transforms. No change is sent before it has passed. */
+    private volatile @Nullable ConverterTrial trial;
+
     private Feed feed = Feed.ofAllLayers();
     private Map<String, String> partition = Map.of();
     private String topic = "";
@@ -77,6 +81,7 @@ public final class MeanderSourceTask extends SourceTask {
         savedCursor(partitionOf(0));
         cursor = savedCursor(partition);
         hasOffset = cursor != null;
+        trial = config.transformSettings().isEmpty() ? null : new ConverterTrial(config.transformsBytes());
         client = config.connect();
     }
 
@@ -90,6 +95,9 @@ public final class MeanderSourceTask extends SourceTask {
         }
         transactionEnded = false;
         ChangePage page = nextPage();
+        if (trial != null && !trial.hasPassed() && !page.changes().isEmpty()) {
+            page = pause(requireNonNull(cursor));
+        }
         cursor = page.cursor();
         List<SourceRecord> records = new ArrayList<>();
         for (ItemChange change : page.changes()) {
@@ -100,11 +108,12 @@ public final class MeanderSourceTask extends SourceTask {
         if (System.nanoTime() - heartbeatNanos >= 0) {
             heartbeatNanos = System.nanoTime() + HEARTBEAT.toNanos();
             heartbeatUnreported = true;
-            records.add(record(
+            SourceRecord heartbeat = record(
                     heartbeatTopic(),
                     ChangeStructs.heartbeatKey(slice),
                     ChangeStructs.heartbeat(slice, cursor),
-                    cursor));
+                    cursor);
+            records.addAll(trial == null ? List.of(heartbeat) : trial.recordsFor(heartbeat));
         }
         return records;
     }
@@ -116,6 +125,8 @@ public final class MeanderSourceTask extends SourceTask {
             heartbeatUnreported = false;
             if (metadata == null) {
                 heartbeatDropped = true;
+            } else if (trial != null) {
+                trial.sent(record, metadata.serializedValueSize());
             }
         }
     }
@@ -150,6 +161,11 @@ public final class MeanderSourceTask extends SourceTask {
                 value);
     }
 
+    private static ChangePage pause(String at) throws InterruptedException {
+        Thread.sleep(WAIT.toMillis());
+        return new ChangePage(List.of(), at, true);
+    }
+
     private ChangePage nextPage() throws InterruptedException {
         if (!hasOffset) {
             // It may also be an earlier task's, which was saved late.
@@ -158,8 +174,7 @@ public final class MeanderSourceTask extends SourceTask {
             cursor = hasOffset ? saved : cursor;
         }
         if (cursor != null && !hasOffset) {
-            Thread.sleep(WAIT.toMillis());
-            return new ChangePage(List.of(), cursor, true);
+            return pause(cursor);
         }
         try {
             return cursor == null ? firstPage() : requireNonNull(client).changes(feed.after(cursor));

@@ -32,6 +32,9 @@ final class SourceConfig extends AbstractConfig {
     /** Only a task has it. */
     static final String SLICE = "meander.slice";
 
+    static final String LOSES_VALUE =
+            "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string";
+
     private static final String MAX_TASKS = "tasks.max";
     private static final String CONVERTER = "value.converter";
     private static final String TOLERANCE = "errors.tolerance";
@@ -97,21 +100,22 @@ final class SourceConfig extends AbstractConfig {
         if (getBoolean(SNAPSHOT) && !getString(CURSOR).isEmpty()) {
             conflicts.put(CURSOR, CURSOR + " needs " + SNAPSHOT + "=false");
         }
-        if (losesValue(all)) {
-            conflicts.put(
-                    CONVERTER,
-                    "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string");
+        if (all.getOrDefault(CONVERTER, "").contains("StringConverter") && transformsBytes()) {
+            conflicts.put(CONVERTER, LOSES_VALUE);
         }
         return conflicts;
     }
 
-    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. The worker's converter cannot be seen. */
-    private static boolean losesValue(Map<String, String> settings) {
-        Collection<String> transforms = Maps.filterKeys(settings, name -> name.startsWith("transforms."))
-                .values();
-        return settings.getOrDefault(CONVERTER, "").contains("StringConverter")
-                && transforms.stream().anyMatch(type -> type.contains("$Value"))
+    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. */
+    boolean transformsBytes() {
+        Collection<String> transforms = transformSettings();
+        return transforms.stream().anyMatch(type -> type.contains("$Value"))
                 && transforms.stream().noneMatch(spec -> spec.contains("value:string"));
+    }
+
+    Collection<String> transformSettings() {
+        return Maps.filterKeys(originalsStrings(), name -> name.startsWith("transforms."))
+                .values();
     }
 
     /** Connect does not validate again the settings that it has stored. */

@@ -64,8 +64,7 @@ final class RealKafka implements AutoCloseable {
                 heartbeat.interval.ms=1000
                 scheduled.rebalance.max.delay.ms=0
                 key.converter=org.apache.kafka.connect.json.JsonConverter
-                value.converter=org.apache.kafka.connect.json.JsonConverter
-                value.converter.schemas.enable=false
+                value.converter=org.apache.kafka.connect.storage.StringConverter
                 config.storage.topic=configs
                 config.storage.replication.factor=1
                 offset.storage.topic=offsets

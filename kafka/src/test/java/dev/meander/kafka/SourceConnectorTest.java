@@ -34,6 +34,12 @@ import tools.jackson.databind.json.JsonMapper;
 class SourceConnectorTest {
     private static final JsonMapper JSON = new JsonMapper();
     private static final HttpClient HTTP = HttpClient.newHttpClient();
+    private static final Map<String, String> TRANSFORMED = Map.of(
+            "transforms", "wrap",
+            "transforms.wrap.type", "org.apache.kafka.connect.transforms.InsertField$Value",
+            "transforms.wrap.topic.field", "topic",
+            "topic.creation.default.partitions", "-1",
+            "topic.creation.default.replication.factor", "-1");
 
     private final List<String> written = new ArrayList<>();
     private final List<JsonNode> read = new ArrayList<>();
@@ -53,6 +59,9 @@ class SourceConnectorTest {
                 await("the worker", () -> create(kafka, cluster, "topicless", Map.of("meander.stall.ms", "3000")));
                 await("a failure", () -> statusOf(kafka, "topicless").contains("topicless.heartbeats exist"));
                 HTTP.send(about(kafka, "topicless").DELETE().build(), HttpResponse.BodyHandlers.discarding());
+                await("the worker", () -> create(kafka, cluster, "printed", TRANSFORMED));
+                await("a failure", () -> statusOf(kafka, "printed").contains("cannot print bytes"));
+                HTTP.send(about(kafka, "printed").DELETE().build(), HttpResponse.BodyHandlers.discarding());
                 consumer.subscribe(List.of("bikes"));
                 awaitAll(consumer);
 

@@ -1,14 +1,15 @@
 package dev.meander.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
-import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,7 @@ import org.apache.kafka.connect.runtime.distributed.DistributedConfig;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.Converter;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.apache.kafka.connect.storage.StringConverter;
 import org.apache.kafka.connect.transforms.ReplaceField;
@@ -197,18 +199,56 @@ class SourceTaskTest {
         assertThat(refusals()).isEmpty();
     }
 
-    @Test
-    void aTransformedValueSurvivesTheWorkersStringConverter() throws Exception {
+    /** The second transform's name does not say what it does, and the third has a predicate that spares heartbeats. */
+    @ParameterizedTest
+    @CsvSource({"ReplaceField$Value,true", "com.example.Slim,true", "ReplaceField$Value,false"})
+    void noChangeIsSentThroughAWorkersConverterThatWouldLoseItsValue(String type, boolean ofHeartbeats) {
+        settings.put("transforms.slim.type", type);
+        List<String> topic = new ArrayList<>();
+
+        assertThatThrownBy(() -> sendOneChange(new StringConverter(), "ttl_ms", ofHeartbeats, topic))
+                .isExactlyInstanceOf(ConnectException.class)
+                .hasMessageContaining("value:string");
+        assertThat(topic).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "org.apache.kafka.connect.json.JsonConverter,ttl_ms,AAAA",
+        "org.apache.kafka.connect.storage.StringConverter,value,id=one"
+    })
+    void aWorkersConverterThatLosesNothingGetsTheChanges(Class<? extends Converter> type, String excluded, String text)
+            throws Exception {
         settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
+        List<String> topic = new ArrayList<>();
+
+        sendOneChange(type.getConstructor().newInstance(), excluded, true, topic);
+
+        assertThat(topic).singleElement().asString().contains(text);
+    }
+
+    /** It is there for the task's first poll. */
+    private void sendOneChange(Converter converter, String excluded, boolean ofHeartbeats, List<String> topic)
+            throws InterruptedException {
+        settings.put(SourceConfig.SNAPSHOT, "false");
+        settings.put(SourceConfig.CURSOR, client.changes(Feed.ofAllLayers()).cursor());
         put("one", 3);
+        converter.configure(Map.of(), false);
         SourceTask task = start(0, 1);
-        pollAndSave(task);
-        try (ReplaceField<SourceRecord> slim = new ReplaceField.Value<>();
-                StringConverter converter = new StringConverter()) {
-            slim.configure(Map.of("exclude", "ttl_ms"));
-            SourceRecord record = slim.apply(changes(task).get(0));
-            byte[] sent = converter.fromConnectData("bikes", record.valueSchema(), record.value());
-            KnownIssue.shows("value=[B@", () -> assertThat(sent).asString().contains("value=AAAA,"));
+        try (ReplaceField<SourceRecord> slim = new ReplaceField.Value<>()) {
+            slim.configure(Map.of("exclude", excluded));
+            for (int polls = 0; polls < 10 && topic.isEmpty(); polls++) {
+                for (SourceRecord record : task.poll()) {
+                    boolean change = record.topic().equals("bikes");
+                    SourceRecord out = change || ofHeartbeats ? slim.apply(record) : record;
+                    byte[] bytes = converter.fromConnectData(out.topic(), out.valueSchema(), out.value());
+                    task.commitRecord(
+                            record, new RecordMetadata(new TopicPartition(out.topic(), 0), 0, 0, 0, 0, bytes.length));
+                    if (change) {
+                        topic.add(new String(bytes, UTF_8));
+                    }
+                }
+            }
         }
     }
 
