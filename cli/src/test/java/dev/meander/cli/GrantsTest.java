@@ -191,6 +191,11 @@ class GrantsTest {
                     .as(call)
                     .startsWith("403");
         }
+        assertThat(http(
+                        "cars",
+                        "POST /v1/batch {\"writes\":[{\"op\":\"delete\",\"layer\":\"secret\",\"id\":\"b\"},unread"))
+                .as("a batch is parsed only up to its first forbidden write")
+                .startsWith("403");
         for (String path : List.of("/v1/near?" + CIRCLE, "/v1/watch?" + CIRCLE, "/v1/changes", "/metrics")) {
             assertThat(http("cars", "GET " + path)).startsWith("403").contains("all layers");
         }

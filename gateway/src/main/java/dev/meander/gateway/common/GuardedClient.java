@@ -102,7 +102,15 @@ public final class GuardedClient {
 
     /** For a command of several calls, so that it is not refused halfway. */
     public void require(Right right, Collection<String> layers) {
-        String reason = caller().whyNot(right, layers);
+        refuseFor(caller().whyNot(right, layers));
+    }
+
+    /** So that a batch is read no further than its first forbidden write. From any thread. */
+    public void require(Write write) {
+        refuseFor(whyNot(write));
+    }
+
+    private static void refuseFor(@Nullable String reason) {
         if (reason != null) {
             throw refusal(reason);
         }

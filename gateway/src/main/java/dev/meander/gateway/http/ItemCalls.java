@@ -10,6 +10,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.WriteFields;
@@ -91,11 +92,17 @@ final class ItemCalls {
     static void batch(Exchange exchange) {
         UnaryOperator<Write> folding = folding(exchange.target());
         exchange.target().refuseOthers();
+        GuardedClient client = exchange.client();
         byte[] body = exchange.takeBody();
         BackgroundParse.run(
                 exchange,
                 body,
-                built -> WriteFields.batch(body, entry -> built.accept(memoryOf(entry))),
+                built -> WriteFields.batch(body, entry -> {
+                    if (entry.write() instanceof Write write) {
+                        client.require(write);
+                    }
+                    built.accept(memoryOf(entry));
+                }),
                 entries -> batch(exchange, entries, folding));
     }
 
