@@ -25,6 +25,11 @@ A model testing the doors then found closes that the rule missed, each of which 
 | TLS, closed without a FIN | Only the socket's end counted. | So does `close_notify`. |
 | `QUIT` just before the close | Any byte started the count anew. | So few bytes do not undo a wait. Counting looks without a reply was tried first, and refused the writes of a steady `producer \| nc -N`. |
 
-**Cost.** A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
+That left a caller who waited for one write, sent another command, and closed at once, as one with a shared connection does. Nothing that it sends tells it from a steady pipe into `nc -N`. But a socket that nobody reads answers any byte with a reset.
+So the gateway sends the start of the write's reply early: `100 Continue`, or the `:` with which Redis answers every write that succeeds. It abandons the writes if the socket is then reset, and begins no further request for 0.1 s. A keep-alive probe would not do, since it has no data.
+
+This misses a caller whose reset never comes, or comes over 0.1 s late, and a gateway without epoll sees the reset only at its next reply.
+
+**Cost.** If such a Redis write then fails, a caller who still reads gets a reset in place of the error. A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
 
 **Test.** `HungUpCallersTest`, and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.

@@ -4,22 +4,71 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Item;
+import dev.meander.net.Credentials;
+import dev.meander.net.Security;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HungUpCallersTest {
     private static Socket delete(Http http, String path) throws IOException {
         return Http.open(http.port(), "DELETE " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
     }
 
+    /** The cluster never answers, and the socket beneath the session stays open. */
+    @Test
+    void theEndOfATlsSessionGivesAWriteUp(@TempDir Path dir) throws Exception {
+        Credentials.create(dir);
+        String token = Files.readString(dir.resolve("write/token")).strip();
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .trustManager(dir.resolve("write/ca.pem").toFile())
+                .build();
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                Gateway gateway = Gateway.start(new GatewayConfig(
+                        List.of("127.0.0.1:" + silent.getLocalPort()),
+                        "127.0.0.1:0",
+                        null,
+                        1,
+                        Security.load(dir.resolve("node"))));
+                Socket plain = Http.open(gateway.httpAddress().getPort(), "");
+                Socket session =
+                        tls.context().getSocketFactory().createSocket(plain, "localhost", plain.getPort(), false)) {
+            String request =
+                    "DELETE " + Http.item("l", "a") + " HTTP/1.0\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+            session.getOutputStream().write(request.getBytes(UTF_8));
+            Thread.sleep(1500);
+            session.shutdownOutput();
+
+            assertThat(session.getInputStream().readAllBytes())
+                    .asString(UTF_8)
+                    .contains("the caller has closed its side");
+        }
+    }
+
     @Test
     void whatACallerGaveUpInAnOutageIsNotDoneAfterIt() throws Exception {
         try (Rig rig = new Rig(1, Map.of())) {
-            List<String> layers = List.of("deleted", "dropped", "removed", "awaited", "after", "before", "quit");
+            List<String> layers = List.of(
+                    "deleted",
+                    "dropped",
+                    "removed",
+                    "awaited",
+                    "after",
+                    "before",
+                    "quit",
+                    "shared",
+                    "queued",
+                    "pipelined");
             layers.forEach(layer -> rig.client.put(layer, "a", 1, 2, new byte[0]));
             rig.signal("n1", "STOP");
 
@@ -36,9 +85,17 @@ class HungUpCallersTest {
                             Socket _ = Http.open(redis, "GEOADD added CH 2 1 a\r\n");
                             Socket _ = Http.open(redis, "GEOPOS after a\r\nZREM after a\r\n");
                             Socket _ = Http.open(redis, "ZREM before a\r\nGEOPOS before a\r\n");
-                            Socket polite = Http.open(redis, "ZREM quit a\r\n")) {
+                            Socket polite = Http.open(redis, "ZREM quit a\r\n");
+                            Socket shared = Http.open(redis, "ZREM shared a\r\n");
+                            Socket queued = Http.open(redis, "GEOPOS queued a\r\nZREM queued a\r\n");
+                            Socket pipelined = delete(http, Http.item("pipelined", "a"))) {
                         Thread.sleep(1500);
                         polite.getOutputStream().write("QUIT\r\n".getBytes(UTF_8));
+                        shared.getOutputStream().write("GEOADD added 2 1 a\r\n".getBytes(UTF_8));
+                        queued.getOutputStream().write("GEOPOS queued another\r\n".getBytes(UTF_8));
+                        pipelined
+                                .getOutputStream()
+                                .write("GET /v1/layers HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
                     }
                     pipe.getOutputStream().write("GEOADD piped 2 1 last\r\n".getBytes(UTF_8));
                     pipe.shutdownOutput();
@@ -55,7 +112,16 @@ class HungUpCallersTest {
 
             assertThat(layers.stream().flatMap(layer -> rig.client.get(layer, "a").stream()))
                     .extracting(Item::layer)
-                    .containsExactly("deleted", "dropped", "removed", "after", "before", "quit");
+                    .containsExactly(
+                            "deleted",
+                            "dropped",
+                            "removed",
+                            "after",
+                            "before",
+                            "quit",
+                            "shared",
+                            "queued",
+                            "pipelined");
             assertThat(rig.client.get("added", "a")).isEmpty();
         }
     }

@@ -76,7 +76,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         this.worker = worker;
         this.channel = channel;
         this.valve = new Valve(pace, this::received, this::hold, resetOnFailure);
-        this.hangUp = new HangUp(channel, this::working);
+        this.hangUp = new HangUp(this, channel);
         this.stale =
                 new StaleInput(channel, worker.pauses(), () -> working() || !waiting.isEmpty() || valve.hasInput());
     }
@@ -91,6 +91,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     protected boolean working() {
         return busy();
     }
+
+    /** If the next reply is that of a write, sends some bytes of it now, which say nothing of its outcome. */
+    protected abstract void beginReply();
 
     /** Whether a long silence is no reason to close. */
     protected abstract boolean mayIdle();
@@ -235,7 +238,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         advancing = true;
         try {
-            while (!closing && !waiting.isEmpty() && channel.isWritable() && offer(waiting.peek())) {
+            while (!closing
+                    && !waiting.isEmpty()
+                    && channel.isWritable()
+                    && !hangUp.isInDoubt()
+                    && offer(waiting.peek())) {
                 ReferenceCountUtil.release(waiting.poll());
             }
         } catch (RuntimeException | Error e) {
@@ -319,6 +326,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
     @CanIgnoreReturnValue
     public final ChannelFuture send(Object message) {
+        hangUp.sent();
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {
@@ -374,13 +382,16 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         hold(bytes);
     }
 
+    public final boolean findsRoom(long bytes) {
+        return worker.limits().makeRoom(bytes, heldBytes + bytes);
+    }
+
     /** Throws unless there is memory for so many more bytes. What is sent is counted by itself. */
     public final void requireRoom(long bytes) {
-        Limits limits = worker.limits();
-        if (!limits.makeRoom(bytes, heldBytes + bytes)) {
+        if (!findsRoom(bytes)) {
             throw new MeanderException(
                     ErrorCode.OVERLOADED,
-                    "requests and answers in progress fill the gateway's " + (limits.maxHeldBytes >> 20)
+                    "requests and answers in progress fill the gateway's " + (worker.limits().maxHeldBytes >> 20)
                             + " MiB for them; try again, or ask for less");
         }
     }

@@ -59,6 +59,20 @@ class CommandMemoryTest implements Loop, Network {
     }
 
     @Test
+    void aPipelineThatWaitsIsReadOnlyAFewKilobytesAhead() {
+        serve(1 << 30);
+        send("ZREM", 2);
+        send("GEOPOS", 2);
+        int read = 0;
+
+        for (; caller.config().isAutoRead() && read < 1 << 20; read += 600) {
+            caller.writeInbound(Unpooled.wrappedBuffer("PING\r\n".repeat(100).getBytes(UTF_8)));
+        }
+
+        assertThat(read).isBetween(1, 8 << 10);
+    }
+
+    @Test
     void aCallerThatHangsUpFreesNothingUntilItsCallsEnd() {
         Limits limits = serve(1 << 30);
         send("ZREM", 5000);
