@@ -24,6 +24,8 @@ public final class Limits {
     /** Takes in any answer that is not streamed. */
     static final int SMALL_BYTES = 192 << 10;
 
+    public final WaitingPages waitingPages;
+
     final AtomicInteger connections = new AtomicInteger();
     final AtomicLong heldBytes = new AtomicLong();
     final AtomicLong evictions = new AtomicLong();
@@ -38,6 +40,7 @@ public final class Limits {
     public Limits(long maxHeldBytes, boolean tls) {
         this.maxConnections = (int) Math.min(MAX_CONNECTIONS, tls ? TlsHandler.fitting() : MAX_CONNECTIONS);
         this.maxHeldBytes = maxHeldBytes;
+        this.waitingPages = new WaitingPages(maxHeldBytes / 4);
     }
 
     /**

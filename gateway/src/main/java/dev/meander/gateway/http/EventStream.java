@@ -13,17 +13,25 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a watch as server-sent events, as fast as the caller reads them. The head waits for the first, so that an early failure gets its status. */
 final class EventStream {
     static final String TYPE = "text/event-stream; charset=utf-8";
 
+    private static final long ROOM_LOOK_NANOS = 20_000_000;
+    private static final long ROOM_WAIT_NANOS = 30_000_000_000L;
+
     private final Exchange exchange;
     private final Pages<WatchPage> pages;
     private final boolean values;
     private final Set<String> numericIds;
+    private long roomDeadlineNanos;
+
+    /** Whether a page has been asked for, and is yet to be written. */
     private boolean asking;
+
     private boolean begun;
     private boolean ended;
 
@@ -64,8 +72,13 @@ final class EventStream {
             end(thrown);
             return;
         }
+        roomDeadlineNanos = System.nanoTime() + ROOM_WAIT_NANOS;
+        writeAndProceed(page.orElseThrow());
+    }
+
+    private void writeAndProceed(WatchPage page) {
         try {
-            write(page.orElseThrow());
+            write(page);
         } catch (RuntimeException | OutOfMemoryError e) {
             end(e);
         }
@@ -88,12 +101,40 @@ final class EventStream {
                     .add(page.cursor())
                     .add("\n\n");
         }
-        exchange.requireRoom(text.size());
+        if (!exchange.connection.findsRoom(text.size())) {
+            if (mayWait() && exchange.worker().limits().waitingPages.add(page)) {
+                asking = true;
+                awaitRoom(page, text.size());
+                return;
+            }
+            exchange.requireRoom(text.size());
+        }
         exchange.stream(TYPE, text.take(exchange.connection.channel.alloc()), false);
         begun = true;
         if (!exchange.wantsBody()) {
             end(null);
         }
+    }
+
+    /** One value may go to more watches than there is room for copies. */
+    private void awaitRoom(WatchPage page, int bytes) {
+        Runnable look = () -> {
+            if (mayWait() && !exchange.connection.findsRoom(bytes)) {
+                awaitRoom(page, bytes);
+            } else {
+                exchange.worker().limits().waitingPages.remove(page);
+                asking = false;
+                writeAndProceed(page);
+            }
+        };
+        var _ = exchange.connection.channel.eventLoop().schedule(look, ROOM_LOOK_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    private boolean mayWait() {
+        return begun
+                && exchange.connection.channel.isActive()
+                && !exchange.connection.isFinishing()
+                && System.nanoTime() - roomDeadlineNanos < 0;
     }
 
     /** Without a failure, the caller has gone or the gateway is stopping. */
