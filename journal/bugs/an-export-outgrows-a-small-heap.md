@@ -4,6 +4,11 @@
 
 **How it showed.** With 1.2 million items without values, `meander export` died of `OutOfMemoryError` in two runs of two. It passed with 96 MB. Nothing was lost.
 
-**Cause.** A guess: pages are bounded by their bytes on the wire, and tiny rows grow many times as `Export.give` makes items of them.
+**Cause.** An export keeps up to 16 pages of 1 MiB for its reader, whatever the heap. A dump had 223,000 items waiting, which took 39 MB. The names, which we had suspected too, took 10 MB.
 
-**Open.** There was no time for a fix or a test.
+**Fix.** The size of a page follows from `maxAnswerBytes`, so that a full queue takes a quarter of the heap. A backup divides that option among its threads, so their queues now share the same quarter.
+A page still has at least one row, so 16 values of 1 MiB can wait.
+
+**Cost.** Pages are smaller in heaps below 256 MB, or below that much for each thread of a backup.
+
+**Test.** `ExportHeapTest`. Without the fix it gets 1,417 of 300,000 items.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The pages that have been fetched and not yet read. All but the methods of {@link Pages} is for the loop only. */
 public final class PageQueue<T> implements Pages<T> {
     /** Pages held and pages on their way, together. */
-    private static final int CAPACITY = 16;
+    public static final int CAPACITY = 16;
 
     private static final long ABANDONED_NANOS = 600_000_000_000L;
     private static final long PATROL_NANOS = 5_000_000_000L;

@@ -51,6 +51,11 @@ public final class Export {
     /** A page from the disk starts with a block of each run, which should be the lesser part of its work. */
     private static final int SEARCH_PAGES_PER_PAGE = 4;
 
+    /** The smallest rows take up to so many times their bytes once they are items. */
+    private static final int GROWTH = 4;
+
+    private static final int LEAST_PAGE_BYTES = 32 << 10;
+
     private final Scope scope;
     private final Set<String> layers;
     private final Span homes;
@@ -102,7 +107,7 @@ public final class Export {
                 .setHomes(Wire.of(part))
                 .setWhere(sieve.toWire())
                 .addAllLayers(layers.size() > RequestLimits.MAX_LAYERS ? Set.of() : layers)
-                .setPageBytes(IntMath.saturatedMultiply(scope.options.pageBytes(), SEARCH_PAGES_PER_PAGE))
+                .setPageBytes(pageBytes())
                 .build();
         GroundWalk unchanged = new GroundWalk(
                 scope,
@@ -122,6 +127,14 @@ public final class Export {
         } catch (IOException e) {
             fail(e);
         }
+    }
+
+    /** A full queue of such pages takes half as much memory as the names may. */
+    private int pageBytes() {
+        long fitting = scope.options.maxAnswerBytes() / 2 / PageQueue.CAPACITY / GROWTH;
+        return (int) Math.min(
+                Math.max(LEAST_PAGE_BYTES, fitting),
+                IntMath.saturatedMultiply(scope.options.pageBytes(), SEARCH_PAGES_PER_PAGE));
     }
 
     private long namesInMemory() {
