@@ -12,7 +12,7 @@ final class Crs {
     static final String OVERRIDE = ", or give --assume-wgs84 to take its numbers as they are";
 
     private static final Pattern WGS_84 = Pattern.compile(
-            "(?i)^\\W*(?:unknown|not recorded|n/?a|null|none)?$|^(?!.*(?:utm|mercator)).*(?:(?:wgs|crs|geodetic system)[\\W_]?(?:19)?84|\\b4326\\b|\\b4979\\b)");
+            "(?i)^\\W*(?:unknown|not recorded|n/?a|null|none|decimal[ _]degrees|grados decimales)?$|^(?!.*(?:utm|mercator)).*(?:(?:wgs|crs|geodetic system)[\\W_]?(?:19)?84|\\b4326\\b|\\b4979\\b)");
 
     private static final String SYSTEMS = "(?:epsg\\W++(?:0/)?+(?!4326|4979)\\d{4,6}|nad[ _-]?(?:19)?(?:27|83)"
             + "|(?:ed|osgb|etrs|p?sad|agd|gda|nzgd)[ _-]?(?:19)?(?:50|36|89|56|69|66|49|94|2020)|pulkovo[ _-]?(?:19)?42|gcj[ _-]?02|bd[ _-]?09(?:ll)?|dhdn|radians)";

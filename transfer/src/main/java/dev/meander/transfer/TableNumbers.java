@@ -74,6 +74,10 @@ final class TableNumbers {
                 commaUnused |= shows(cell(cells, column), ",", WITH_COMMA);
             }
         }
+        // An export has any text for a value, but no semicolons between its cells.
+        if (separator == ';' && columns.has(Field.VALUE)) {
+            commaUnused |= shows(cell(cells, columns.indexOf(Field.VALUE)), ",", WITH_COMMA);
+        }
     }
 
     /** Before a row is read. Throws unless its numbers, and those of all earlier rows, have one reading. */

@@ -158,6 +158,14 @@ class GuessedPositionsTest {
                 .hasSize(4);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"decimal degrees", "Grados decimales"})
+    void decimalDegreesAreNoOtherSystem(String cell) {
+        assertThat(read("id,lat,lon,verbatimCoordinateSystem\na,1,2," + cell + "\n")
+                        .cleanIds())
+                .hasSize(1);
+    }
+
     @Test
     void signsUnderAnyNameStopTheImportAndAreNotAppliedToAGuessedAxis() {
         String text = "id,lat,lon,vz\na,1,2,-\nb,3,4,+\n";

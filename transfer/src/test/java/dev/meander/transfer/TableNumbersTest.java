@@ -38,6 +38,7 @@ class TableNumbersTest {
                 HEADER + "a;52.5;13.4;1.200;x\nb;52.5;13.4;1.200.000;x\n",
                 HEADER + "a;52,5;13,4;1.200;x\nb;52,5;13,4;2.5;x\n",
                 HEADER + "a;52.5;13.4;1.200;x\nb;52,5;13,4;7;x\n",
+                "id;lat;lon;f;value\na;52.5;13.4;1.200;3,5\n",
                 "id;wkt;f\na;POINT (13.4 52.5);1.200\n",
                 "id,wkt,f,g\na,POINT (13.4 52.5),1.200,`35,5`\n",
                 "id,lat,lon,f\na,52,13,1.200\nb,52,13,`35,5`\n"
