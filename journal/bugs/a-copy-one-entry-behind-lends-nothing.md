@@ -10,6 +10,12 @@
 
 **Cost.** Two fields in a survey, from cluster version 4.
 
-**What is left.** A copy that lacks any entry which the best one has applied is still not trusted, even if that entry changes no item. `DoubtfulRowsScenarioTest` has an expected failure, which is probably that case.
+**The second fix.** A copy that lacked any applied entry was still not trusted, even if that entry removed no item. Notes are numbered, so a survey now says which ones a copy has made and can still read. If the best copy can read
+every note since the lender's last, and both have applied the same drops, a row without a later note has stayed (`Plan.knowsRemovalsSince`). The first draft also lent rows that had such a note, and left them to the comparison.
+That could bring back an item which had moved and was then deleted on lost ground.
 
-**Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`.
+It costs one more read of the block's keys. A lent row may lack a write in place that only the bad block had, as a lagging best copy's may.
+
+**What cannot be fixed.** If the lender has missed a departure whose note is in a bad block or forgotten, and the home is lost, no disk says which item left. All such rows are unsure, and rightly so.
+
+**Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`, and in `DoubtfulRowsScenarioTest` the four from `soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing` on.

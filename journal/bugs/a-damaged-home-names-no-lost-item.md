@@ -11,7 +11,9 @@
 The items whose own rows were in the block, or were being written, were still not named. The log and the lagging copies now name those of lost ground (`HomeTraces`). The ones of which the comparison finds no trace are listed as unsure.
 Putting such rows into the home was rejected, since an uncommitted or outdated one could bring a deleted item back.
 
-**What is left.** A row that only the bad block had is on no disk. These names are not saved before the comparison, so a run that is interrupted between the founding and its end loses them. It takes cluster version 4.
+Those names were at first only in the command's memory, so a run that was interrupted after the founding lost them. The servers now save them with the other lists (`Losses.untraced`). Past the lists' 256 KiB they are only counted, as unsure.
+
+**What is left.** A row that only the bad block had is on no disk. It takes cluster version 4.
 
 **Cost.** One more read of that copy.
 

@@ -61,10 +61,25 @@ class UnsureItemFileTest {
         ItemName b = ItemName.of(rows.getLast().getName());
         String path = file.append(rows, 1);
 
-        assertThat(file.remove(Map.of(a, 5L, b, 4L))).isEqualTo(new Removed(Set.of(a), null));
+        assertThat(file.remove(List.of(path), Map.of(a, 5L, b, 4L))).isEqualTo(new Removed(Set.of(a), Set.of()));
         assertThat(Files.readAllLines(Path.of(path))).singleElement().asString().contains("\"id\":\"b\"");
-        assertThat(file.remove(Map.of(b, 6L))).isEqualTo(new Removed(Set.of(b), path));
+        assertThat(file.remove(List.of(path), Map.of(b, 6L))).isEqualTo(new Removed(Set.of(b), Set.of(path)));
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void theyAlsoLeaveTheFileOfAnInterruptedRunWhichTheOperatorHasEdited() throws IOException {
+        Change row =
+                row("é\n", ByteString.EMPTY, Map.of()).toBuilder().setVersion(5).build();
+        ItemName name = ItemName.of(row.getName());
+        Path path = Path.of(new UnsureItemFile(dir, _ -> {}).append(List.of(row), 1));
+        Files.writeString(path, "a remark\n\n" + Files.readString(path));
+        List<String> files = List.of(dir.resolve("of-another-machine").toString(), path.toString());
+
+        Removed removed = new UnsureItemFile(dir.resolve("next"), _ -> {}).remove(files, Map.of(name, 5L));
+
+        assertThat(removed).isEqualTo(new Removed(Set.of(name), Set.of()));
+        assertThat(Files.readString(path)).isEqualTo("a remark\n\n");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.client.Search;
 import dev.meander.geo.Key;
@@ -16,12 +17,12 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row is put back, or thrown away, only on proof. Two bikes begin in Paris, and Rome has a range of its own. */
@@ -79,8 +80,8 @@ class DoubtfulRowsScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soDoItsLogAndALaggingCopyOfTheBlock(boolean inTheLog) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void soDoItsLogAndALaggingCopyOfTheBlock(boolean inTheLog, boolean interrupted) {
         stage.put(bike(2), ROME);
         stage.world.runFor(90 * SECONDS);
         lagging.stop(true);
@@ -91,8 +92,14 @@ class DoubtfulRowsScenarioTest {
         best.drive.damage(inTheLog ? Span.HOMES : Span.of(home));
         loseReplicas(lagging, inTheLog ? Span.HOMES : Span.CONTROL);
         List.of(best, lagging).forEach(machine -> loseReplicas(machine, Span.of(Stage.key(bike(2), ROME))));
+        stage.cluster.machines.forEach(Machine::start);
+        if (interrupted) {
+            Operator.Run run = operator.begin(true);
+            stage.cluster.await("the end of the founding", 120, () -> run.hasSaid("Holding"));
+            run.interrupt();
+        }
 
-        Findings findings = recover();
+        Findings findings = operator.recover();
 
         assertThat(findings.unsure().first()).containsExactly(bike(2).stored());
         assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
@@ -119,16 +126,27 @@ class DoubtfulRowsScenarioTest {
         assertOnlyInTheFile(recover());
     }
 
-    @Test
-    void anItemThatIsPutBackLeavesTheFile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anItemThatIsPutBackLeavesTheFile(boolean interrupted) {
         lagging.stop(true);
         stage.put(bike(0), PARIS);
         stage.put(bike(0), ROME);
         stage.world.runFor(3 * SECONDS);
         stopAll();
         loseReplicas(best, Span.of(Stage.key(bike(0), ROME)));
+        stage.cluster.machines.forEach(Machine::start);
+        if (interrupted) {
+            Operator.Run run = operator.begin(true);
+            // It stops with the item on the ground, and its row still in the file.
+            stage.cluster.network.tap((_, _, message) -> operator.diskIsFull |=
+                    !run.hasEnded() && message.getRecovery().hasRevive());
+            assertThatThrownBy(run::await).hasMessageContaining("disk is full");
+            assertThat(operator.unsureRows).isNotEmpty();
+            operator.diskIsFull = false;
+        }
 
-        Findings findings = recover();
+        Findings findings = operator.recover();
 
         assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
         assertThat(findings.setBack().first()).containsExactly(B0);
@@ -171,10 +189,56 @@ class DoubtfulRowsScenarioTest {
 
         Findings findings = recover();
 
-        assertThat(served()).doesNotContain("b0");
-        KnownIssue.shows(
-                "unsure items",
-                () -> assertThat(findings.unsure().first()).as("unsure items").doesNotContain(bike(1).stored()));
+        assertThat(served()).containsExactly("b1");
+        assertThat(findings.unsure().first()).doesNotContain(bike(1).stored());
+    }
+
+    @Test
+    void soDoesOneThatHasMissedOnlyArrivals() {
+        lagging.stop(false);
+        stage.put(bike(2), PARIS);
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        best.drive.damage(Span.GROUND);
+        best.drive.damage(Span.HOMES);
+
+        recover();
+
+        assertThat(served()).contains("b0", "b1");
+        assertThat(operator.unsureRows).isEmpty();
+    }
+
+    /** Without the note, no disk says which of the two bikes has gone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneThatHasMissedADeleteLendsOnlyIfItsNoteCanBeRead(boolean readable) {
+        lagging.stop(false);
+        stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE));
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        List.of(0, 1).forEach(i -> best.drive.damage(readable ? Span.of(Stage.key(bike(i), PARIS)) : Span.GROUND));
+        List.of(best, lagging).forEach(machine -> loseReplicas(machine, Span.HOMES));
+
+        recover();
+
+        assertThat(served()).isEqualTo(readable ? List.of("b1") : List.of());
+        assertThat(operator.unsureRows).hasSize(readable ? 0 : 2);
+    }
+
+    @Test
+    void itLendsNoRowWhoseItemHasMovedAndBeenDeletedOnLostGround() {
+        lagging.stop(false);
+        stage.put(bike(0), ROME);
+        stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE));
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        List.of(0, 1).forEach(i -> best.drive.damage(Span.of(Stage.key(bike(i), PARIS))));
+        for (Machine machine : List.of(best, lagging)) {
+            loseReplicas(machine, Span.HOMES);
+            loseReplicas(machine, Span.of(Stage.key(bike(0), ROME)));
+        }
+
+        assertOnlyInTheFile(recover());
     }
 
     @Test

@@ -2,11 +2,14 @@ package dev.meander.server.recovery;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
@@ -21,6 +24,7 @@ import dev.meander.server.range.store.SavedState;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Copy;
 import dev.meander.wire.RaftState;
+import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
@@ -96,6 +100,10 @@ final class Surveyor {
                         if (found.copy.getDamagedCount() > 0) {
                             found.copy.addAllPatches(tail.patches());
                         }
+                        if (found.copy.getAppliedIndex() != 0
+                                && RangeKind.of(found.record.getRange()) == RangeKind.GROUND) {
+                            found.copy.setRemovals(removals(found));
+                        }
                         survey.addCopies(found.copy);
                         goOn.run();
                     },
@@ -106,6 +114,20 @@ final class Surveyor {
             return;
         }
         done.accept(survey);
+    }
+
+    /** Of a copy that has been checked. */
+    private static Copy.Removals.Builder removals(Found found) {
+        RangeMeta meta = found.record.getMeta();
+        Span keys = Wire.span(found.record.getRange());
+        Span notes = meta.getNotesAtStart() ? Span.of(keys.start()) : keys;
+        boolean readable = found.copy.getDamagedList().stream().map(Wire::span).noneMatch(notes::overlaps);
+        Hasher drops = Hashing.farmHashFingerprint64().newHasher().putLong(meta.getErasedDrop());
+        meta.getErasedList().forEach(cut -> drops.putBytes(cut.getDrop().toByteArray()));
+        return Copy.Removals.newBuilder()
+                .setLastNote(meta.getMark())
+                .setNotesAfter(readable ? meta.getForgotten() : meta.getMark())
+                .setDrops(drops.hash().asLong());
     }
 
     /** @param records the copy's own, and those that its log absorbs */

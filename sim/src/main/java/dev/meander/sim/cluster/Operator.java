@@ -124,9 +124,7 @@ public final class Operator {
     private final class File implements UnsureFile {
         @Override
         public String append(List<Change> rows, long clusterMillis) {
-            if (diskIsFull) {
-                throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
-            }
+            requireRoom();
             unsureRows.addAll(rows);
             unsureMillis = clusterMillis;
             world.count("recovery.rows-unsure", rows.size());
@@ -134,10 +132,18 @@ public final class Operator {
         }
 
         @Override
-        public Removed remove(Map<ItemName, Long> versions) {
+        public Removed remove(List<String> files, Map<ItemName, Long> versions) {
+            requireRoom();
             Set<ItemName> before = names();
             unsureRows.removeIf(row -> row.getVersion() <= versions.getOrDefault(ItemName.of(row.getName()), 0L));
-            return new Removed(Sets.difference(before, names()), unsureRows.isEmpty() ? computer.address() : null);
+            return new Removed(
+                    Sets.difference(before, names()), unsureRows.isEmpty() ? Set.of(computer.address()) : Set.of());
+        }
+
+        private void requireRoom() {
+            if (diskIsFull) {
+                throw new RecoveryException(Failure.Code.UNAVAILABLE, "the operator's disk is full");
+            }
         }
 
         private Set<ItemName> names() {

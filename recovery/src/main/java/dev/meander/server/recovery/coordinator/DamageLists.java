@@ -9,10 +9,16 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Losses;
+import dev.meander.wire.Place;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /**
@@ -29,6 +35,8 @@ final class DamageLists {
     private final Tally unsure = new Tally();
     private final Set<String> files = new LinkedHashSet<>();
     private final SpanSet badBlocks = new SpanSet();
+    private final Map<ItemName, Long> untraced = new LinkedHashMap<>();
+    private final Map<ItemName, Long> returning = new LinkedHashMap<>();
     private boolean inherited;
     private boolean sent;
     private long cluster;
@@ -54,7 +62,11 @@ final class DamageLists {
         gone.inherit(saved.getGone());
         unsure.inherit(saved.getUnsure());
         files.addAll(saved.getFilesList());
-        inherited = hasItems();
+        saved.getUntracedList().forEach(item -> untraced.put(ItemName.of(item.getName()), item.getVersion()));
+        saved.getReturningList().forEach(row -> returning.put(ItemName.of(row.getName()), row.getVersion()));
+        // No comparison can clear an item whose name is not known.
+        unsure.count += saved.getUntracedUnnamed();
+        inherited = hasItems() || !untraced.isEmpty();
         saved.getDamagedList().forEach(keys -> badBlocks.add(Wire.span(keys)));
         if (sameLoss && saved.hasCountedTo()) {
             counted = Wire.key(saved.getCountedTo());
@@ -75,16 +87,53 @@ final class DamageLists {
         };
     }
 
+    /** An item of lost ground that its damaged home leaves out. Founding that home erases the last trace of it. */
+    void addUntraced(ItemName name, long version) {
+        changed = true;
+        untraced.merge(name, version, Math::max);
+    }
+
+    /** The comparison has met this item, and will list it if it is harmed. */
+    void traced(ItemName name) {
+        changed |= untraced.remove(name) != null;
+    }
+
+    /** After the comparison, those that it has not met are unsure. */
+    void listUntraced(BiPredicate<ItemName, Long> isDropped) {
+        changed |= !untraced.isEmpty();
+        untraced.forEach((name, version) -> {
+            if (!isDropped.test(name, version)) {
+                add(name, ItemRepair.Harm.UNSURE);
+            }
+        });
+        untraced.clear();
+    }
+
     /** Where the rows of some unsure items are. */
     void addFile(String file) {
         changed |= files.add(file);
     }
 
-    void remove(UnsureFile.Removed removed) {
+    /** Before this row is put back. It gets a new version, which would not tell a later run which rows it has outdated. */
+    void addReturning(ItemName name, long version) {
+        if (unsure.names.contains(name)) {
+            changed = true;
+            returning.put(name, version);
+        }
+    }
+
+    /** The version of the row that this or an interrupted run has begun to put back, if any. */
+    Optional<Long> returning(ItemName name) {
+        return Optional.ofNullable(returning.get(name));
+    }
+
+    /** These items are back on the ground, which has taken those rows out of the files. */
+    void returned(Set<ItemName> items, UnsureFile.Removed removed) {
+        changed |= returning.keySet().removeAll(items);
         changed |= !removed.items().isEmpty();
         unsure.names.removeAll(removed.items());
         unsure.count -= removed.items().size();
-        files.remove(removed.file());
+        files.removeAll(removed.files());
     }
 
     private boolean hasItems() {
@@ -113,10 +162,27 @@ final class DamageLists {
         if (unsure.count > 0) {
             losses.setUnsure(unsure.toSave()).addAllFiles(files);
         }
+        losses.addAllUntraced(toSave(untraced)).addAllReturning(toSave(returning));
+        losses.setUntracedUnnamed(untraced.size() - losses.getUntracedCount());
         return send(losses.setSetBack(setBack.toSave())
                 .setGone(gone.toSave())
                 .addAllDamaged(Lists.transform(badBlocks.spans(), Wire::of))
                 .setCountedTo(Wire.of(Key.max(counted, end))));
+    }
+
+    private static List<Place> toSave(Map<ItemName, Long> versions) {
+        List<Place> saved = new ArrayList<>();
+        long bytes = 0;
+        for (Map.Entry<ItemName, Long> item : versions.entrySet()) {
+            bytes += item.getKey().bytes().length;
+            if (bytes <= SAVED_BYTES) {
+                saved.add(Place.newBuilder()
+                        .setName(item.getKey().toWire())
+                        .setVersion(item.getValue())
+                        .build());
+            }
+        }
+        return saved;
     }
 
     /** Once they have been shown. */

@@ -102,8 +102,8 @@ final class Lending {
                                 .addAllBadBlocks(best.getDamagedList()),
                         home.span(),
                         items -> {
-                            items.forEach(item ->
-                                    report.untraced.merge(ItemName.of(item.getName()), item.getVersion(), Math::max));
+                            items.forEach(
+                                    item -> damageLists.addUntraced(ItemName.of(item.getName()), item.getVersion()));
                             return completedFuture(null);
                         }));
     }
@@ -150,14 +150,34 @@ final class Lending {
     /** A lagging copy's row may have been deleted since. Unless some home would know of that, it is only a spare. */
     private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
         Spares.Source source = new Spares.Source(lender, loan.span(), loan.best());
+        return gone(loan, lender, lacking)
+                .thenCompose(gone -> stayed(loan, lender, lacking).thenCompose(stayed -> {
+                    Map<Boolean, List<Place>> sure = lacking.stream()
+                            .filter(item -> !gone.contains(item))
+                            .collect(partitioningBy(item -> stayed.test(item)
+                                    || plan.knowsDeletes(
+                                            ItemName.of(item.getName()).homeKey(), lender)));
+                    return lend(source, requireNonNull(sure.get(true)))
+                            .thenCompose(_ ->
+                                    addSpares(requireNonNull(sure.get(false)).iterator(), source));
+                }));
+    }
+
+    /** Which of the lender's items are proven not to have left their keys by an entry that the best copy has applied. */
+    private CompletableFuture<Predicate<Place>> stayed(Plan.Loan loan, Copy lender, List<Place> items) {
         boolean current = Plan.haveSameLog(lender, loan.best()) || Plan.lacksOnlyTail(lender, loan.best());
-        return gone(loan, lender, lacking).thenCompose(gone -> {
-            Map<Boolean, List<Place>> sure = lacking.stream()
-                    .filter(item -> !gone.contains(item))
-                    .collect(partitioningBy(item -> current
-                            || plan.knowsDeletes(ItemName.of(item.getName()).homeKey(), lender)));
-            return lend(source, requireNonNull(sure.get(true)))
-                    .thenCompose(_ -> addSpares(requireNonNull(sure.get(false)).iterator(), source));
+        if (current || items.isEmpty() || !Plan.knowsRemovalsSince(lender, loan.best())) {
+            return completedFuture(_ -> current);
+        }
+        RecoveryRequest.Builder question = RecoveryRequest.newBuilder();
+        question.getDenyBuilder()
+                .setWitness(loan.best())
+                .setSpan(Wire.of(loan.span()))
+                .addAllItems(items);
+        return session.ask(loan.best().getNode(), question).thenApply(reply -> {
+            Map<ByteString, Long> traces = new HashMap<>();
+            reply.getEvidenceList().forEach(trace -> traces.put(trace.getName(), trace.getVersion()));
+            return item -> item.getVersion() >= traces.getOrDefault(item.getName(), 0L);
         });
     }
 

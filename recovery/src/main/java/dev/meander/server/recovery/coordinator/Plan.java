@@ -197,6 +197,20 @@ record Plan(
                 && lender.getLastIndex() >= best.getAppliedIndex();
     }
 
+    /**
+     * Whether the best copy has a note, or an entry in its log, for every item that has left since the lender had it. A merge
+     * joins two numberings of notes, so the range must have kept its keys.
+     */
+    static boolean knowsRemovalsSince(Copy lender, Copy best) {
+        return lender.hasRemovals()
+                && best.hasRemovals()
+                && lender.getRange().getId() == best.getRange().getId()
+                && lender.getRange().getSpan().equals(best.getRange().getSpan())
+                && lender.getRange().getMerges() == best.getRange().getMerges()
+                && lender.getRemovals().getDrops() == best.getRemovals().getDrops()
+                && lender.getRemovals().getLastNote() >= best.getRemovals().getNotesAfter();
+    }
+
     static boolean haveSameLog(Copy one, Copy other) {
         return one.getRange().getId() == other.getRange().getId()
                 && one.getLastTerm() == other.getLastTerm()

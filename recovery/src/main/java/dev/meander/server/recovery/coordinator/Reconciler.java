@@ -65,7 +65,7 @@ final class Reconciler {
     private final SpanSet revived;
     private final SpanSet behind;
     private final SpanSet badBlocks;
-    private final Map<ItemName, Long> untraced;
+    private final Consumer<ItemName> onCompared;
     private final long passBytes;
     private final Consumer<String> progress;
     private final long items;
@@ -88,7 +88,7 @@ final class Reconciler {
             SpanSet revived,
             SpanSet behind,
             SpanSet badBlocks,
-            Map<ItemName, Long> untraced,
+            Consumer<ItemName> onCompared,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -101,7 +101,7 @@ final class Reconciler {
         this.passBytes = passBytes;
         this.progress = progress;
         this.items = items;
-        this.untraced = untraced;
+        this.onCompared = onCompared;
     }
 
     /** Of everything that has been read. */
@@ -173,12 +173,8 @@ final class Reconciler {
 
     /** After mending: lists the items that only a damaged home knew of. */
     CompletableFuture<Void> listUntraced(Report report) {
-        untraced.forEach((name, version) -> {
-            if (!drops.covers(name, version)) {
-                report.damageLists.add(name, ItemRepair.Harm.UNSURE);
-            }
-        });
-        return untraced.isEmpty() ? completedFuture(null) : report.damageLists.save(Key.FIRST_HOME);
+        report.damageLists.listUntraced(drops::covers);
+        return report.damageLists.save(Key.FIRST_HOME);
     }
 
     /** After mending, which leaves alone the changes that homes can finish. They must be held. */
@@ -286,6 +282,13 @@ final class Reconciler {
         for (Suspect suspect : suspects) {
             ItemRepair itemRepair = suspect.itemRepair;
             ItemRepair.Harm harm = itemRepair.harm();
+            ItemName name = ItemName.of(suspect.name());
+            // An interrupted run may have put it back already.
+            report.damageLists
+                    .returning(name)
+                    .filter(version -> suspect.evidence.stream()
+                            .anyMatch(each -> each.getKind() == Evidence.Kind.ITEM && each.getVersion() > version))
+                    .ifPresent(version -> putBack.put(name, version));
             Change row = found.get(suspect.name());
             Change rescued = row != null && row.getVersion() >= itemRepair.wanted() ? row : null;
             if (rescued != null && (unsure.contains(suspect.name()) || mayBeDeleted(suspect, rescued))) {
@@ -299,7 +302,7 @@ final class Reconciler {
                 harm = older || revived.contains(ItemName.of(suspect.name()).homeKey())
                         ? ItemRepair.Harm.SET_BACK
                         : ItemRepair.Harm.NONE;
-                putBack.put(ItemName.of(suspect.name()), rescued.getVersion());
+                putBack.put(name, rescued.getVersion());
                 // Under its own version, the ground would take it for a step that comes late.
                 highestVersion = Math.max(highestVersion, session.clock()) + 1;
                 arrivals.add(session.withAllowance(rescued).toBuilder()
@@ -321,6 +324,9 @@ final class Reconciler {
                     mayBeDeleted || suspect.hasRowInFile() ? ItemRepair.Harm.UNSURE : harm);
         }
         report.saveUnsure(unsureRows);
+        if (session.version >= Protocol.SINCE_0_6) {
+            putBack.forEach(report.damageLists::addReturning);
+        }
         return report.damageLists
                 .save(counted)
                 .thenCompose(_ -> step(arrivals))
@@ -441,7 +447,7 @@ final class Reconciler {
                 key -> requireNonNull(marks.floorEntry(key)).getValue();
         List<Suspect> suspects = new ArrayList<>();
         some.forEach((name, all) -> {
-            untraced.remove(name);
+            onCompared.accept(name);
             long mark = markAt.applyAsLong(name.homeKey());
             LeftOutChange leftOut = revived.contains(name.homeKey()) ? LeftOutChange.of(all, markAt, behind) : null;
             List<Evidence> evidence = leftOut == null ? all : leftOut.evidence();

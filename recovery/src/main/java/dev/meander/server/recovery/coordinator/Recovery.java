@@ -495,7 +495,7 @@ public final class Recovery {
                 session.revived(),
                 behind,
                 report.damageLists.badBlocks(),
-                report.untraced,
+                report.damageLists::traced,
                 items / 2,
                 passBytes,
                 progress);

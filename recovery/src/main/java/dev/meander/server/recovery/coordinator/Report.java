@@ -14,7 +14,6 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RecoveryReply.Survey;
 import dev.meander.wire.RecoveryRequest;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,9 +30,6 @@ final class Report {
 
     /** Of the run's first plan. */
     String code = "";
-
-    /** Items of lost ground that a damaged home has left out, with their versions, until the comparison meets them. */
-    final Map<ItemName, Long> untraced = new LinkedHashMap<>();
 
     private final Session session;
     private final UnsureFile file;
@@ -112,7 +108,7 @@ final class Report {
     /** These versions are back on the ground, so an import of their items' unsure rows could only set them back further. */
     void putBack(Map<ItemName, Long> versions) {
         if (!versions.isEmpty()) {
-            damageLists.remove(file.remove(versions));
+            damageLists.returned(versions.keySet(), file.remove(damageLists.files(), versions));
         }
     }
 

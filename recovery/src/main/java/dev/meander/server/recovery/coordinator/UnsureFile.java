@@ -5,7 +5,6 @@ import dev.meander.wire.Change;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where a run puts the rows that it is unsure of. Each is a kept row, a change that is called off, or on a copy that is not the best. The new ranges will
@@ -23,15 +22,16 @@ public interface UnsureFile {
     /**
      * Takes out the rows of these items, each up to the version that is given. A file with no row left goes.
      *
+     * @param files as {@link #append} has named them, in this run or an interrupted one. Those of other machines are passed over.
      * @throws RecoveryException if that cannot be saved
      */
-    Removed remove(Map<ItemName, Long> versions);
+    Removed remove(List<String> files, Map<ItemName, Long> versions);
 
     /**
      * What has been taken out.
      *
      * @param items those that had a row, and have none now
-     * @param file as {@link #append} has named it, if it is gone
+     * @param files those that are gone
      */
-    record Removed(Set<ItemName> items, @Nullable String file) {}
+    record Removed(Set<ItemName> items, Set<String> files) {}
 }
