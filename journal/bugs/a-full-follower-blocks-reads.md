@@ -4,6 +4,16 @@
 
 **How it showed.** One follower was kept at 2 MB free under puts of 900 KB, and another server was killed. All 60 searches and gets that were sent 4 s later failed. A full range is promised to answer them.
 
-**Cause.** From reading: `LogBudget.admits` refuses the entries that the follower lacks, so a new leader never commits in its term.
+**Cause.** `LogBudget.admits` refuses the entries that the follower lacks, so a new leader never commits in its term.
 
-**Open.** It was found too late for a fix or a test.
+**Fix.** A leader that has applied every change in its log has the newest state, though it cannot commit. As a `Caretaker` it answers gets after a confirmed round, and renews its own lease. This needs cluster version 4.
+
+**A first design was unsafe,** on paper. The dead leader's log may hold the caretaker's removal from the readers. Elected again, it would commit that and overlook the lease. Lease rule 9 makes such a candidate wait until the lease is over.
+
+**Not taken.** The follower could log what it has no room to retire. It may be behind by more than is free, and would stay full for good.
+
+**Cost.** An election takes up to a lease time and one more round, if a term has been skipped while a change of the descriptor is not known to be committed.
+
+**Still open.** A range stays unavailable if its new leader holds a change that it does not know to be committed, as when the old one died amid a write. It may have been acknowledged, or may yet be overwritten, so neither answer is safe. Listings, counts of layers and feeds need a leader that has committed.
+
+**Test.** `FullFollowerScenarioTest.readsGoOnWhenItIsBehindAndTheLeaderDies`, and `LeaseRulesScenarioTest` for rule 9. `searchesGoOnWhenItIsBehindAndTheLeaderDiesAmidAWrite` is expected to fail.

@@ -2,17 +2,22 @@ package dev.meander.sim;
 
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.KeptRows;
+import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.testkit.KnownIssue;
+import dev.meander.wire.RaftMessage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -152,5 +157,60 @@ class FullFollowerScenarioTest {
         SimClient.Result found = stage.client.readNow(Question.search(stage.town.whole()));
 
         assertThat(found.error()).as("the search").isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsGoOnWhenItIsBehindAndTheLeaderDies(boolean ofHome) {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        stage.rest();
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        full.drive.belowHalfTheReserve = true;
+        stage.world.runFor(5 * SECONDS);
+        full.drive.freeBytes = 0;
+        stage.put(bike(0), SYDNEY);
+        stage.world.runFor(8 * SECONDS);
+
+        ItemName name =
+                ItemName.of(bike(0).layer().getBytes(UTF_8), bike(0).id().getBytes(UTF_8));
+        stage.leader(ofHome ? name.homeKey() : Stage.key(bike(0), SYDNEY)).stop(true);
+        stage.world.runFor(4 * SECONDS);
+
+        for (Question question : List.of(Question.search(new Area.Circle(SYDNEY, 100)), Question.get(bike(0)))) {
+            SimClient.Result found = stage.client.readNow(question);
+            assertThat(found.error()).isNull();
+            assertThat(found.hits()).hasSize(1);
+        }
+        var _ = stage.cluster.history.check();
+    }
+
+    /** The successor has the write in its log, and cannot tell whether it was acknowledged. */
+    @Test
+    void searchesGoOnWhenItIsBehindAndTheLeaderDiesAmidAWrite() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        stage.rest();
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        full.drive.belowHalfTheReserve = true;
+        stage.world.runFor(5 * SECONDS);
+        full.drive.freeBytes = 0;
+        Key key = Stage.key(bike(0), PARIS);
+        Machine leader = stage.leader(key);
+        long range = stage.cluster.rangeOf(key).getId();
+        leader.drive.syncNanos = SECONDS;
+        boolean[] logged = {false};
+        var _ = stage.cluster.network.tap((_, _, message) -> logged[0] |= message.getPeer().getRaftList().stream()
+                .anyMatch(raft -> raft.getRange() == range && raft.getType() == RaftMessage.Type.APPEND_REPLY));
+        stage.client.write(List.of(new Edit(bike(1), PARIS, 10, Condition.NONE)), _ -> {});
+        stage.cluster.await("the entry", 5, () -> logged[0]);
+        leader.stop(true);
+        stage.world.runFor(4 * SECONDS);
+
+        SimClient.Result found = stage.client.readNow(Question.search(new Area.Circle(PARIS, 100)));
+        KnownIssue.shows(
+                "the search", () -> assertThat(found.error()).as("the search").isNull());
     }
 }

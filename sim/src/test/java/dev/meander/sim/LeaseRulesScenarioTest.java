@@ -303,4 +303,38 @@ class LeaseRulesScenarioTest {
     private static long id(Machine machine) {
         return machine.host().self().getId();
     }
+
+    /** The old leader has logged the caretaker's removal from the readers, and commits that once it is elected again. */
+    @Test
+    void nobodyWhoWouldOverlookACaretakersLeaseIsElectedBeforeItEnds() {
+        Stage slow = new Stage(1, 3, Map.of("lease.ms", "5000"));
+        slow.put(bike(0), PLACE);
+        slow.rest();
+        Machine full = slow.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        slow.world.runFor(5 * SECONDS);
+        full.drive.freeBytes = 0;
+        Machine old = slow.leader(Key.FIRST);
+        Machine caretaker = slow.cluster.machines.get(1 - slow.cluster.machines.indexOf(old));
+
+        var _ = slow.cluster.network.separate(List.of(old.computer), List.of(caretaker.computer));
+        slow.cluster.await(
+                "the removal",
+                20,
+                () -> ground(old).raft().lastIndex() > ground(old).applied());
+        Runnable reunite = slow.cluster.network.separate(List.of(old.computer), List.of(full.computer));
+        slow.cluster.await(
+                "a lease",
+                20,
+                () -> ground(caretaker).mayAnswer(caretaker.loop().nanos()));
+        slow.world.runFor(2 * SECONDS);
+        var _ = slow.cluster.network.separate(List.of(caretaker.computer), List.of(full.computer));
+        reunite.run();
+        full.drive.freeBytes = 1L << 40;
+        slow.cluster.await("the old leader", 20, () -> ground(old).leadership().isPresent());
+
+        assertThat(ground(old).descriptor().getReadersList())
+                .doesNotContain(ground(caretaker).self());
+        assertThat(ground(caretaker).mayAnswer(caretaker.loop().nanos())).isFalse();
+    }
 }

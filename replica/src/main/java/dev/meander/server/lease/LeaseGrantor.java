@@ -109,7 +109,7 @@ public final class LeaseGrantor {
     private final List<Holder> holders = new ArrayList<>();
     private final ArrayDeque<Long> recentCommits = new ArrayDeque<>();
 
-    /** Counts every reader as holding a grant of an earlier term (rule 5). */
+    /** Counts every reader as holding a grant of an earlier term (rule 5), and the leader as holding one of just now (rule 8). */
     public LeaseGrantor(Member replica, Quiescence quiescence, Leader leader, LongSupplier clock, long electedNanos) {
         this.replica = replica;
         this.raft = replica.raft();
@@ -120,7 +120,8 @@ public final class LeaseGrantor {
         this.electedNanos = electedNanos;
         checkState(raft.isLeader() && replica.applied() >= raft.termStart(), "the list of readers may be out of date");
         for (long reader : replica.descriptor().getReadersList()) {
-            holder(reader).issued.add(new Issued(0, quiescence.backedNanos(), null));
+            long askedNanos = reader == replica.self() ? clock.getAsLong() : quiescence.backedNanos();
+            holder(reader).issued.add(new Issued(0, askedNanos, null));
         }
     }
 

@@ -191,7 +191,10 @@ public final class LeaseHolder {
     }
 
     private void extend(long index, long fromNanos) {
-        quiescence.back(fromNanos);
+        // A leader backs all leases when it stops leading. Until then, that moment is of earlier terms' grants.
+        if (!raft.isLeader()) {
+            quiescence.back(fromNanos);
+        }
         lease.granted(index, fromNanos + replica.leaseNanos());
         applied();
         announceIfRenewed();

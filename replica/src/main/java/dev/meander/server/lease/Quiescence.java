@@ -130,6 +130,11 @@ public final class Quiescence {
         return backedNanos;
     }
 
+    /** Whether a lease that this replica or the voter has backed may still be in force. */
+    public boolean mayBackLeaseWith(RaftMessage vote) {
+        return Math.min(now() - backedNanos, vote.getUnbackedNanos()) < replica.leaseNanos() * Clocks.DRIFT;
+    }
+
     /** After Raft has had the message. */
     public void received(RaftMessage message, long tick) {
         follow();

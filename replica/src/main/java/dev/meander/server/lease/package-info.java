@@ -36,6 +36,11 @@
  *       dev.meander.server.base.WitnessTokens}).
  *   <li>No entry is complete for a grant's having run out until a quorum has heard the leader since. Nor is a joint
  *       configuration left until it is complete.
+ *   <li>A leader that has not committed in its term is a <em>caretaker</em> if it has applied every change in its log.
+ *       If it is a reader, it may renew its own lease by rule 4. It grants no other.
+ *   <li>A candidate may hold a change of the descriptor that is not known to be committed, with a whole term between that
+ *       entry's and its own. A caretaker of that term may lack the entry, which may take it off the readers. So the
+ *       candidate counts a vote only if neither it nor the voter has backed a lease for a lease time.
  * </ol>
  *
  * <h2>Why a lease that runs from t misses no acknowledged write</h2>

@@ -18,7 +18,6 @@ import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.LayerCounts;
 import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Replicas;
-import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.wire.Change;
@@ -88,13 +87,18 @@ public final class LocateService {
             return;
         }
         Replica home = replicas.owning(key);
-        Leadership leader = home == null ? null : home.leadership().orElse(null);
-        if (home == null || leader == null) {
+        if (home == null || !leads(home, name)) {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
             return;
         }
         Call call = new Call(home, key, name, request, reply);
-        leader.confirm(call::confirmed, () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
+        home.confirmLead(
+                call::confirmed, () -> reply.accept(Message.newBuilder().setFailure(home.notLeader())));
+    }
+
+    /** A listing or a count also says which versions are final, and so needs a leader that has committed in its term. */
+    private static boolean leads(Replica home, @Nullable ItemName name) {
+        return name == null ? home.leadership().isPresent() : home.leadsReads();
     }
 
     private final class Call {
@@ -219,7 +223,7 @@ public final class LocateService {
         }
 
         boolean isLed() {
-            return home.span().contains(key) && home.leadership().isPresent() && home.replicated();
+            return home.span().contains(key) && leads(home, name) && home.replicated();
         }
 
         /** A restore reads its own layer, and ends by counting all items together. */

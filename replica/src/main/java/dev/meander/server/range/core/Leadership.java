@@ -77,8 +77,6 @@ public final class Leadership {
         }
     }
 
-    private record Confirmation(long round, long index, Runnable confirmed, Runnable lost) {}
-
     public final SplitPolicy splitPolicy;
     public final HistoryLeader history;
     final LeaseGrantor grantor;
@@ -95,7 +93,6 @@ public final class Leadership {
     private final PostRestartRetention postRestartRetention;
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
-    private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
     /** By node, for the next entry. */
     private final Map<Long, DiskProgress> hearsay = new TreeMap<>();
 
@@ -226,8 +223,7 @@ public final class Leadership {
 
     /** Runs {@code confirmed} once a majority has shown that the applied state is at least as new as this call. */
     public void confirm(Runnable confirmed, Runnable lost) {
-        confirmations.add(new Confirmation(raft.confirm(), raft.commit(), confirmed, lost));
-        replica.wake();
+        replica.confirmLead(confirmed, lost);
     }
 
     public long lastIndex() {
@@ -452,11 +448,6 @@ public final class Leadership {
 
     /** Returns the index up to which the log is complete. */
     long advance(long nowNanos) {
-        while (!confirmations.isEmpty()
-                && confirmations.element().round <= raft.confirmed()
-                && confirmations.element().index <= replica.applied()) {
-            confirmations.remove().confirmed.run();
-        }
         long complete = grantor.complete();
         history.completed(complete);
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
@@ -544,7 +535,7 @@ public final class Leadership {
         unapplied.forEach(this::release);
         incomplete.forEach(proposal -> proposal.lost.run());
         unapplied.forEach(proposal -> proposal.lost.run());
-        confirmations.forEach(confirmation -> confirmation.lost.run());
+        replica.confirmations.lose();
         freeze.release();
         history.release();
     }

@@ -60,6 +60,8 @@ public final class Replica implements Member {
     private final Applier applier;
     private final RaftOutput raftOutput;
     private final RoleTracker role;
+    private final Caretaker caretaker;
+    final Confirmations confirmations = new Confirmations(this);
     final Quiescence quiescence;
     public final PairGate pairGate;
     public final LeaseHolder lease;
@@ -122,6 +124,7 @@ public final class Replica implements Member {
         this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
+        this.caretaker = new Caretaker(this, services.version(), applier::commandAt);
         this.role = new RoleTracker(this, parts);
         this.logTruncation = new LogTruncation(
                 this, services, account, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));
@@ -165,6 +168,17 @@ public final class Replica implements Member {
     /** Present while this replica leads and has applied everything from earlier terms. */
     public Optional<Leadership> leadership() {
         return role.leadership();
+    }
+
+    /** Whether it leads and has applied every change of earlier terms, though it may be unable to commit. */
+    public boolean leadsReads() {
+        return leadership().isPresent() || caretaker.isActing();
+    }
+
+    /** As {@link Leadership#confirm}, for any replica that {@link #leadsReads}. */
+    public void confirmLead(Runnable confirmed, Runnable lost) {
+        confirmations.add(confirmed, lost);
+        wake();
     }
 
     /** Whether it holds a lease, by this server's clock. That clock may have stopped: see lease rule 6. */
@@ -395,6 +409,9 @@ public final class Replica implements Member {
             decline(message);
             return;
         }
+        if (caretaker.isEarlyVote(message)) {
+            return;
+        }
         settleAccount();
         raft.step(message, account.admits(message));
         settleAccount();
@@ -551,7 +568,7 @@ public final class Replica implements Member {
     private final class LeaseOwner implements LeaseHolder.Owner {
         @Override
         public boolean grantItself() {
-            return leadership().filter(leader -> leader.grantor.grantItself()).isPresent();
+            return leadership().map(leader -> leader.grantor.grantItself()).orElseGet(caretaker::mayHoldLease);
         }
 
         @Override

@@ -95,7 +95,7 @@ final class RoleTracker {
         if (replica.kind() == RangeKind.CONTROL && raft.leader() != loggedLeader) {
             logControlLeader();
         }
-        if (leadership().isEmpty()) {
+        if (!raft.isLeader() || raft.term() != electedTerm) {
             resign();
         }
         if (raft.isLeader() && raft.term() != electedTerm) {
@@ -147,6 +147,7 @@ final class RoleTracker {
         if (leadership == null && raft.isLeader() && replica.applied() >= raft.termStart()) {
             leadership = newLeadership.apply(electedNanos);
         }
+        replica.confirmations.advance();
         return leadership == null ? 0 : leadership.advance(nowNanos);
     }
 
@@ -155,6 +156,8 @@ final class RoleTracker {
         leadership = null;
         if (ended != null) {
             ended.end();
+        } else {
+            replica.confirmations.lose();
         }
     }
 }

@@ -1,0 +1,67 @@
+package dev.meander.server.range.core;
+
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Raft;
+import dev.meander.server.base.ClusterVersion;
+import dev.meander.wire.Command;
+import dev.meander.wire.RaftMessage;
+import dev.meander.wire.RangeDescriptor;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Lets a leader answer reads before it has committed in its term, which it never will while its only follower is too full
+ * to catch up. Its log has all that was ever committed. So if it has applied all of that log but for leaders' opening
+ * entries, no state is newer than its own. This keeps lease rules 8 and 9.
+ */
+final class Caretaker {
+    private final Replica replica;
+    private final Raft raft;
+    private final ClusterVersion version;
+    private final LongFunction<Command> commands;
+
+    Caretaker(Replica replica, ClusterVersion version, LongFunction<Command> commands) {
+        this.replica = replica;
+        this.raft = replica.raft();
+        this.version = version;
+        this.commands = commands;
+    }
+
+    boolean isActing() {
+        return replica.applied() < raft.termStart()
+                && isAllowed()
+                && replica.status == Replica.Status.ACTIVE
+                && replica.replicated()
+                && LongStream.rangeClosed(replica.applied() + 1, raft.lastIndex())
+                        .mapToObj(raft::entry)
+                        .allMatch(entry -> entry.getCommand().isEmpty() && !entry.hasMembers());
+    }
+
+    boolean mayHoldLease() {
+        RangeDescriptor range = replica.descriptor();
+        return isActing() && range.getReadersList().contains(replica.self()) && range.getLeaving() != replica.self();
+    }
+
+    /** Whether this is a vote that must not count, since a caretaker may still hold a lease that its winner would overlook. */
+    boolean isEarlyVote(RaftMessage message) {
+        return message.getType() == RaftMessage.Type.VOTE_REPLY
+                && !message.getRejected()
+                && message.getTerm() == raft.term()
+                && raft.leader() == 0
+                && replica.kind() == RangeKind.GROUND
+                && replica.quiescence.mayBackLeaseWith(message)
+                && LongStream.rangeClosed(raft.commit() + 1, raft.lastIndex())
+                        .anyMatch(index -> raft.termAt(index) < raft.term() - 1 && changesDescriptor(index));
+    }
+
+    /** Older servers count every vote. */
+    private boolean isAllowed() {
+        return version.current() >= Protocol.SINCE_0_6;
+    }
+
+    private boolean changesDescriptor(long index) {
+        Command command = commands.apply(index);
+        return raft.entry(index).hasMembers() || command.hasRedescribe() || command.hasSplit() || command.hasMerge();
+    }
+}
