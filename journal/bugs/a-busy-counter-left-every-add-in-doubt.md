@@ -19,3 +19,5 @@ A model that tried to break the fix kept a line alive with three patient callers
 **Cost.** One more look-up for each single write. A burst that lasts over a second, at several times what the item takes, counts as lasting.
 
 **Test.** `BusyItemScenarioTest`.
+
+**The fix refused too early.** A model testing a drain on busy cores had adds refused that 0.5.0 saved. A second of growth was enough, though the calls had ten. The limit now begins only once the line also holds half a timeout of work. So a slight lasting excess first waits up to that long. The test is `anExcessThatPassesWellWithinTheTimeoutRefusesNone`. The drain was not run again.

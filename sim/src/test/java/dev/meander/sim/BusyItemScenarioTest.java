@@ -99,6 +99,16 @@ class BusyItemScenarioTest {
         assertThat(item.join().orElseThrow().lat()).isEqualTo(2);
     }
 
+    @Test
+    void anExcessThatPassesWellWithinTheTimeoutRefusesNone() {
+        long each = timeOfOne();
+        addFor(3 * SECONDS, each / 2);
+        addFor(8 * SECONDS, 2 * each);
+        awaitAll();
+
+        assertThat(calls).extracting(Call::error).containsOnlyNulls();
+    }
+
     private long timeOfOne() {
         for (int i = 0; i < 200; i++) {
             add();

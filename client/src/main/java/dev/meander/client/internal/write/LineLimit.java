@@ -2,7 +2,7 @@ package dev.meander.client.internal.write;
 
 /**
  * How many writes of one item may wait in a client. The servers see one at a time, and so cannot refuse the excess. A burst or
- * a stall sets no limit, but a line that keeps growing while it moves is held to about a second of work.
+ * a stall sets no limit, but a line that keeps growing while it moves, to half a timeout of work, is then held to about a second of work.
  */
 final class LineLimit {
     private static final long WINDOW_NANOS = 500_000_000;
@@ -25,8 +25,8 @@ final class LineLimit {
         return length < most;
     }
 
-    /** A write has ended, and so many wait behind it. */
-    void moved(int length, long nowNanos) {
+    /** A write has ended, and so many wait behind it. The last of them has so much time left. */
+    void moved(int length, long leftNanos, long nowNanos) {
         if (ended == 0 || nowNanos - movedNanos > WINDOW_NANOS) {
             shortest = Integer.MAX_VALUE;
             windowNanos = nowNanos;
@@ -35,7 +35,8 @@ final class LineLimit {
             largestStep = length <= shortest ? 0 : Math.max(largestStep, length - lastLength);
             lastLength = length;
             shortest = Math.min(shortest, length);
-            if (most != Integer.MAX_VALUE || length - shortest - largestStep > WINDOWS_OF_WORK * ended) {
+            boolean grows = length - shortest - largestStep > WINDOWS_OF_WORK * ended;
+            if (most != Integer.MAX_VALUE || (grows && length > leftNanos / 2.0 / WINDOW_NANOS * ended)) {
                 most = WINDOWS_OF_WORK * ended;
             }
             windowNanos = nowNanos;

@@ -126,7 +126,8 @@ final class WriteOrder {
         Line line = pending.shed ? null : lines.remove(pending.write.name);
         if (line != null && !line.waiting.isEmpty()) {
             lines.put(pending.write.name, line);
-            line.limit.moved(line.waiting.size(), nanos.getAsLong());
+            long now = nanos.getAsLong();
+            line.limit.moved(line.waiting.size(), line.waiting.getLast().deadlineNanos - now, now);
             release.accept(line.waiting.remove());
         }
         pending.report(outcome);
