@@ -28,7 +28,7 @@ The seed also passes if the pause is taken out from the last searches on.
 
 ## Fix
 
-A search now replies after one read if it has answered any ground, as for [a watch that never became ready](a-watch-never-became-ready.md). A nearest search still takes up to four.
+A search now replies after one read if it has answered any ground, as for [a watch that never became ready](a-watch-never-became-ready.md). A nearest search takes up to four only in a request that names no ground, and only for its first 50 ms. Its later requests read a page's worth in one round. That costs a cold nearest search more round trips. Its test is `soItIsForNearestSearches`.
 
 ## Test
 

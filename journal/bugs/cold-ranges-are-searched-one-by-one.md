@@ -22,3 +22,5 @@ The client then gives all the rest to one server, if one holds it all. So every 
 **Test.** `ColdRangesScenarioTest`. With 300 items, reads of 20 ms and a retention of 1 s, the search used to fail after 900 ms.
 
 **The fix had a bug,** which CI caught in `SmallColdRangesScenarioTest`. Where no two pieces fit in memory, what a search read ahead pushed out the piece that it stood at, in every round. Only a request's first round now reads into further ranges.
+
+**Nearest searches.** Holding ranges ahead in ever wider circles was built, and left out, since no test failed without it. `soDoesANearestSearch` crosses the same cold ranges, with a filter and without, and passes either way. So that case is known only from reading.

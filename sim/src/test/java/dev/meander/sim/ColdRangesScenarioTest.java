@@ -5,7 +5,10 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Clause;
+import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.check.Read.Terms;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import java.util.List;
@@ -22,12 +25,7 @@ class ColdRangesScenarioTest {
 
     @Test
     void aSearchOfManyColdRangesEndsWithinTheRetention() {
-        for (int i = 0; i < ITEMS; i++) {
-            Edit edit = new Edit(Stage.bike(i), stage.town.place(), 2000, Condition.NONE);
-            assertThat(stage.client.writeNow(edit).error()).isNull();
-        }
-        stage.rest();
-        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 20 * MILLIS);
+        populate();
         Question search = Question.search(stage.town.whole());
         findsAll(search);
 
@@ -43,5 +41,28 @@ class ColdRangesScenarioTest {
         Result result = stage.cluster.addClient(UnaryOperator.identity()).readNow(question);
         assertThat(result.error()).isNull();
         assertThat(result.hits()).hasSize(ITEMS);
+    }
+
+    @Test
+    void soDoesANearestSearch() {
+        populate();
+        stage.cluster.machines.forEach(machine -> machine.drive.indexBytes = 8_000_000);
+        stage.world.runFor(10 * SECONDS);
+
+        Terms unmet = new Terms(List.of(new Clause("s", "=", "red")), null, null);
+        Result result = stage.client.readNow(
+                new Question(Kind.SEARCH, stage.town.whole(), List.of(), null, 3, true, true, unmet));
+
+        assertThat(result.error()).isNull();
+        assertThat(result.hits()).isEmpty();
+        findsAll(new Question(Kind.SEARCH, stage.town.whole(), List.of(), null, ITEMS, true, true));
+    }
+
+    private void populate() {
+        for (int i = 0; i < ITEMS; i++) {
+            stage.save(new Edit(Stage.bike(i), stage.town.place(), 2000, Condition.NONE));
+        }
+        stage.rest();
+        stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 20 * MILLIS);
     }
 }

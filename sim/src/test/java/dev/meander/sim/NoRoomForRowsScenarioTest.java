@@ -10,6 +10,7 @@ import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Clause;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Read.Terms;
 import dev.meander.sim.check.Watching;
@@ -51,6 +52,22 @@ class NoRoomForRowsScenarioTest {
     @Test
     void aShortTimeoutIsEnoughWhileReadsHaveNoRoom() {
         assertServed(searchStrips(ALL_MEMORY, SHORT));
+    }
+
+    @Test
+    void soItIsForNearestSearches() {
+        Stage stage = crammed(ALL_MEMORY);
+        SimClient reader = stage.cluster.addClient(options -> options.withTimeout(SHORT));
+        stage.world.runFor(10 * SECONDS);
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            Area circle = new Area.Circle(stage.town.place(), 1000);
+            Question nearest = new Question(Kind.SEARCH, circle, List.of(), null, 5, true, true, UNMET);
+            reader.read(nearest, Pace.EAGER, results::add);
+        }
+        stage.cluster.await("the searches", 30, () -> results.size() == 3);
+
+        assertServed(results);
     }
 
     /** The pieces that one request reads push each other out before it looks at them. */

@@ -63,6 +63,9 @@ public final class QueryService {
     /** After so many waits for the disk a nearest search replies with what it has, since all that it needs may not fit in memory. */
     private static final int MAX_ROUNDS = 4;
 
+    /** So it does after this long, since its client may have little patience. */
+    private static final long MAX_GUESSING_NANOS = 50_000_000;
+
     /** The blocks that a circle meets hold about this many times the items that it does. */
     private static final double READ_PER_WANTED = 2.5;
 
@@ -265,7 +268,7 @@ public final class QueryService {
         }
         boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
         // A nearest search's rows may all be outdone by those on the disk, while any other's answer is final.
-        int rounds = request.getLimit() == 0 ? 1 : MAX_ROUNDS;
+        int rounds = guessesItsReads(request) && waitedNanos < MAX_GUESSING_NANOS ? MAX_ROUNDS : 1;
         if (ground.needsDisk() && mayWait && (ranges.rounds() < rounds || !hasSome)) {
             ground.wantAbsent(request.getLimit() > 0, allowance(request, ranges));
             return null;
@@ -320,10 +323,15 @@ public final class QueryService {
                         .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()));
     }
 
+    /** A nearest search begins with small reads. One that names its ground is past that, and reads a page's worth like any other. */
+    private static boolean guessesItsReads(QueryRequest request) {
+        return request.getLimit() > 0 && request.getSpansCount() == 0;
+    }
+
     /** How much to read from the disk this time: enough for the answer if most rows count, and more in each round. */
     private long allowance(QueryRequest request, HeldRanges ranges) {
         Replica first = ranges.held().getFirst();
-        double wanted = request.getLimit() == 0
+        double wanted = !guessesItsReads(request)
                 ? READ_PER_WANTED * Math.max(DEFAULT_PAGE_BYTES, request.getPageBytes())
                 : READ_PER_WANTED
                         * request.getLimit()
