@@ -12,4 +12,4 @@
 
 **Cost.** One call at a time from a server that has an overdue barrier.
 
-**Test.** `BarrierScenarioTest.aBarrierLapsesAfterARestartThoughAnotherRangeIsDown`.
+**Test.** `BarrierScenarioTest.aBarrierLapsesAfterARestartThoughAnotherRangeIsDown`. The one after it shows what is left, for which there was no time to try a fix.

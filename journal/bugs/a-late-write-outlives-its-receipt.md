@@ -18,5 +18,8 @@ the later descriptor. So the refusal tells the epoch.
 
 **Test.** `VersionClockScenarioTest.aLateCopyIsNotAppliedAgainByAHomeThatHasLostItsReceipt`, which was an expected failure, and `aClientGoesOnWritingAfterAllDisksGoBackToBeforeARecovery`.
 
-**What it left out.** Servers no longer take clients of 0.4.0, and [drops have their own rule](a-late-drop-after-the-clock-went-back.md). Two recoveries in one second of the clock remain, and were not reproduced.
-A request dies with the server that it was sent to (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`). So all disks would also have to go back within one call's timeout, and its retry be held up until after the second recovery.
+**What it left out.** Servers no longer take clients of 0.4.0, and [drops have their own rule](a-late-drop-after-the-clock-went-back.md).
+
+**Open: two recoveries of one epoch.** `aLateCopyIsRefusedByAnotherRecoveryOfTheSameEpoch` shows it, as a known issue. A real request dies with the server that it was sent to (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`),
+so all disks would also have to go back within one call's timeout. Random bits in the epoch were rejected, since a generation has only seven to spare. A fix was begun and not finished: a founded home gets a random number
+in its descriptor, which its parts inherit, and a write names that in place of the epoch.

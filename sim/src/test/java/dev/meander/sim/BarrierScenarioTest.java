@@ -29,6 +29,7 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
@@ -170,6 +171,23 @@ class BarrierScenarioTest {
         stage.world.runFor(60 * SECONDS);
 
         stage.put(bike(0), LYON);
+    }
+
+    @Test
+    void soItDoesAfterEveryServerHasRestarted() {
+        arrange();
+        script.begin(30);
+        early.subList(0, 2).forEach(machine -> machine.stop(true));
+        for (Machine machine : List.copyOf(stage.cluster.running())) {
+            stage.world.runFor(5 * SECONDS);
+            machine.stop(false);
+            machine.start();
+        }
+        stage.world.runFor(90 * SECONDS);
+
+        var error = stage.client.writeNow(Edit.put(bike(0), LYON)).error();
+
+        KnownIssue.shows("snapshot", () -> assertThat(error).isNull());
     }
 
     @Test

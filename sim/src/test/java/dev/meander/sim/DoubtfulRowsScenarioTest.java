@@ -176,6 +176,25 @@ class DoubtfulRowsScenarioTest {
         assertThat(findings.unsure().first()).doesNotContain(bike(1).stored());
     }
 
+    /** So it has fewer notes than the best copy, whose own cannot be read. */
+    @Test
+    void soDoesOneThatHasLoggedADeleteWithoutApplyingIt() {
+        stage.lead(Stage.key(bike(0), PARIS), best);
+        stage.world.runFor(3 * SECONDS);
+        stage.client.writeNow(new Edit(bike(0), null, 0, Condition.NONE));
+        DiskImage logged = lagging.drive.image.copy();
+        stage.world.runFor(SECONDS);
+        stage.put(bike(2), PARIS);
+        stopAll();
+        lagging.restore(logged);
+        best.drive.damage(Span.GROUND);
+        best.drive.damage(Span.HOMES);
+
+        recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b1", "b2");
+    }
+
     @Test
     void soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing() {
         lagging.stop(false);

@@ -11,11 +11,13 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
+import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +220,58 @@ class VersionClockScenarioTest {
                 .as("the version after the write in doubt")
                 .isEqualTo(latest);
         stage.put(bike(0), place);
+    }
+
+    /** The network stands in for a clock that has gone back, and shows both the same time. */
+    @Test
+    void aLateCopyIsRefusedByAnotherRecoveryOfTheSameEpoch() {
+        Stage stage = new Stage(1, 3, Map.of());
+        Key home = bike(0).stored().homeKey();
+        stage.put(bike(0), stage.town.place());
+        Consumer<Machine> restore = snapshots(stage);
+        Consumer<Machine> restoreAgain = snapshots(stage);
+        long clock = get(stage).orElseThrow().version() + 300_000_000;
+        stage.cluster.network.setCensor(message -> !message.hasRecoveryReply()
+                ? message
+                : message.toBuilder().setClock(clock).build());
+        long epoch = restoreAndRecover(stage, restore);
+        stage.put(bike(0), stage.town.place());
+        stage.world.runFor(60 * SECONDS);
+        stage.put(bike(0), stage.town.place());
+        WriteCopy late = new WriteCopy(stage, stage.client, () -> stage.put(bike(0), stage.town.place()));
+        assertThat(restoreAndRecover(stage, restoreAgain))
+                .as("the second epoch")
+                .isEqualTo(epoch);
+        var client = stage.cluster.addClient(options -> options).client;
+        long latest = await(stage, client.write(Write.put(bike(0).layer(), bike(0).id(), 1, 2, new byte[0])))
+                .version();
+
+        for (int seconds = 0; seconds < 100; seconds += 5) {
+            late.deliverTo(stage.leader(home));
+            stage.world.runFor(5 * SECONDS);
+        }
+
+        KnownIssue.shows(
+                "the version after the copy",
+                () -> assertThat(await(stage, client.get(bike(0).layer(), bike(0).id()))
+                                .orElseThrow()
+                                .version())
+                        .as("the version after the copy")
+                        .isEqualTo(latest));
+    }
+
+    /** Gives the epoch. */
+    private static long restoreAndRecover(Stage stage, Consumer<Machine> restore) {
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(true);
+            restore.accept(machine);
+        }
+        stage.cluster.machines.subList(0, 2).forEach(Machine::wipe);
+        // Until no message of the undone history is on its way.
+        stage.world.runFor(5 * SECONDS);
+        stage.cluster.machines.forEach(Machine::start);
+        new Operator(stage.cluster).recover();
+        return Ids.epochOf(stage.cluster.rangeOf(bike(0).stored().homeKey()).getGeneration());
     }
 
     /** The client's map then has a later epoch for the home than the home has. */
