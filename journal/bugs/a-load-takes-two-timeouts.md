@@ -1,9 +1,11 @@
-# A load can take twice its timeout (open)
+# A load can take twice its timeout
 
 **Found by** a model recording every kind of call. Under overload, loads took up to 20 s with a timeout of 10.
 
 **Cause.** The rows that the homes do not insert follow as a batch, whose timeout starts anew (`BulkLoad.writeRest`).
 
-**No fix was tried.** The batch would have to inherit the deadline. An import of items that exist waits for its pace first, so that change needs measuring on imports.
+**Fix.** That batch inherits the load's deadline.
 
-**Test.** `BulkInsertScenarioTest.aLoadThatGoesOnAsOrdinaryWritesEndsWithinOneTimeout`, which is expected to fail.
+**Cost.** Rows of items that exist have less time after their wait for the import's pace, so under overload more of them are refused or in doubt. `import` repeats both. Its speed was not measured again.
+
+**Test.** `BulkInsertScenarioTest.aLoadThatGoesOnAsOrdinaryWritesEndsWithinOneTimeout`, which was an expected failure.

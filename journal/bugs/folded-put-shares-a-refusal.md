@@ -21,7 +21,7 @@ The fear that unfolding slows refusals when the home is down was wrong for a hom
 
 ## Cost
 
-If the item's present ground is what is down, each change of destination among the folded puts costs one more refusal. A put with under a second left shares the refusal, since sending it would leave it in doubt.
+If the item's present ground is what is down, each change of destination among the folded puts costs one more refusal. A put with under 0.1 s left shares the refusal, since sending it could leave it in doubt. That was a second, until homes [handed writes back in time](short-timeouts-give-wrong-reasons.md).
 
 ## Test
 

@@ -10,6 +10,9 @@
 
 **Cost.** One layer has an eighth less.
 
-**Still open.** A grant of over 32 layers can fill the rest too. And the counts are not replicated, so on a new replica a row counts only from its next write. Neither was tried.
+**A grant of many layers** could still fill the rest with 32 of them, and the room for stamps that are ahead with four. Its layers now have one share between them. A server that passes on a grant's write names those layers, from
+cluster version 4. The cost is that a grant's small layer has no claim to the last eighth while another of its layers has much. The test is `aGrantOfManyLayersLeavesRoomForOthers`.
+
+**Still open.** The counts are not replicated, so on a new replica a row counts only from its next write. That was not tried.
 
 **Test.** `ReceiptRoomScenarioTest.oneLayersBulkyReceiptsLeaveRoomForAnothers` and `aRestartMakesNoRoom`.

@@ -15,12 +15,10 @@ write and shown it to an earlier get, so the old state would be stale. Nor can t
 **Writes that waited behind a refusal.** A home needs up to 0.4 s to ask all of a range's replicas before it refuses a write. The item's next write was then sent with less time than that left, and ended `outcome_unknown`:
 228 of 1,000, from 6 s after the loss. It had been waiting when that refusal was given, so the refusal holds for it if it needs the same ranges. With under a second left it now shares it, unsent (`Writer.refuseWithFollowers`).
 
-**Open.** A write whose whole timeout is shorter than its home's asking still ends `outcome_unknown`. Neither of these was built:
+**Writes whose whole timeout is shorter than that.** From cluster version 4, a request with under a stall's time left says how long its client can wait. The home then hands back the writes that still wait to hear of their ground.
+The client refuses those whose time is nearly up, and sends the others again. Repeating the home's last verdict at once was not chosen: it would refuse writes after the range was back.
 
-- A home could repeat its last verdict at once. It would then refuse writes after the range was back, and its first verdict would take as long.
-- A write could carry its deadline. The home would then refuse ranges that are only changing their leader.
-
-**Cost.** A write with under a second left is not tried, though its range may have returned just then.
+**Cost.** A write with under a second left is not tried, though its range may have returned just then. One that waits for a change of leader is refused up to 0.1 s before it would have ended in doubt.
 
 **Test.** `ShortTimeoutScenarioTest`. Its get failed before, and its writes ended `overloaded` in each of the six cases.
-`writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority` failed with a timeout of 0.7 s, and is expected to fail with 0.2 s.
+`writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority` failed with timeouts of 0.7 s and 0.2 s.

@@ -1,6 +1,6 @@
 # Two drops in a row leave a write in doubt
 
-It is open. Nothing is lost or applied twice, and the outcome that is reported is true.
+The simulator found it. Nothing was lost or applied twice.
 
 **What happened.** In seed 7310053 on 6728f779, which has no faults, a put ended as `outcome_unknown` after 4 s, with time left. The docs allow that only after a lost reply. Those of 0.4.0 allowed it for any write that was still being retried.
 
@@ -14,7 +14,7 @@ It is open. Nothing is lost or applied twice, and the outcome that is reported i
 
 **Cause.** A drop keeps 2 s of receipts, which was meant to cover a retry after a change of leader. That was enough while writes went on beside a drop. Now that a drop closes its layer, it can itself hold up the retry for longer.
 
-**Options.** None was built or measured.
+**Options.** The third was built.
 
 | Option | Against it |
 |---|---|
@@ -23,7 +23,11 @@ It is open. Nothing is lost or applied twice, and the outcome that is reported i
 | A drop keeps the receipts that the one before it kept. The home tells the client that its write never happened and never will, and the client gives it a new stamp. | A write that rebalancing alone has held up for 2 s still ends unknown beside one drop. |
 | The same answer, and a drop keeps all receipts | It closes the whole gap, also for lost replies. But a drop then rewrites every row that was written in the last 30 s. Imported rows no longer have receipts, so that may now be affordable. |
 
-The last is the one to measure. It gives the client a new way to end a doubt, in which a mistake applies a write twice, so it was not added just before a release.
-`PendingWrite.dispelDoubt` needs care then: a late refusal of a try under the old stamp must not end a doubt under the new one.
+The last was left because a drop right after a large batch would hold all its rows as changed, on top of the heap that they take.
 
-**Test.** `DropScenarioTest.aWriteInDoubtIsSavedAfterTwoDropsInARow`, as a known issue.
+**Fix.** A cleared cut records when its layer reopened, and which receipts it cleared. A drop that is called within 2 s of that clears no more than those. A home that outdates a write, and would still have its receipt but has none,
+answers that the stamp is void (`LayerCuts.voids`). The client then stamps the write anew. It goes on counting the doubts of the old stamp, so a late refusal of one of those cannot end a doubt under the new one.
+
+**Cost.** Two fields in a cut, from cluster version 4. Drops in quick succession keep more receipts.
+
+**Test.** `DropScenarioTest.aWriteInDoubtIsSavedAfterTwoDropsInARow`, which was an expected failure. `HomeDropTest` shows that a write whose receipt was cleared is never called void.

@@ -20,6 +20,9 @@ public final class Wire {
     /** The {@code Failure.cause} of a request that came after its {@code latest_clock}. */
     public static final String LATE = "late";
 
+    /** The cause of a write's return, once its request's patience has run out. */
+    public static final String GROUND_SILENT = "ground_silent";
+
     private Wire() {}
 
     public static Key key(WireKey key) {

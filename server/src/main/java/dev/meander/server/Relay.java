@@ -13,6 +13,7 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,10 @@ final class Relay {
         }
         if (body.hasQuery() && reply.isGrant() && services.version().current() >= Protocol.SINCE_0_6) {
             body.getQueryBuilder().setForGrant(true);
+        }
+        Set<String> granted = reply.link().principal().layers();
+        if (body.hasWrite() && granted != null && services.version().current() >= Protocol.SINCE_0_6) {
+            body.getWriteBuilder().clearGrantLayers().addAllGrantLayers(granted);
         }
         int size = CALL_BYTES + request.getSerializedSize();
         if (size > Link.MAX_MESSAGE_BYTES) {

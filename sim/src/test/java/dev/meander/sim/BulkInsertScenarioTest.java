@@ -28,7 +28,6 @@ import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.InsertRequest;
 import java.time.Duration;
@@ -156,10 +155,7 @@ class BulkInsertScenarioTest {
         assertThat(stage.client.writeNow(puts(stage, 0, 1).getFirst()).saved()).isFalse();
 
         List<Outcome> outcomes = loadWithAFirstTryInDoubt(stage);
-        KnownIssue.shows(
-                "may have writes in doubt",
-                () -> assertThat(outcomes)
-                        .allSatisfy(outcome -> assertThat(outcome.error()).isNull()));
+        assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome.error()).isNull());
         stage.finish();
     }
 
@@ -361,9 +357,7 @@ class BulkInsertScenarioTest {
         });
         long began = stage.world.now();
         assertThat(loadOne(stage).saved()).isFalse();
-        KnownIssue.shows(
-                "the time taken",
-                () -> assertThat(stage.world.now() - began).as("the time taken").isLessThan(7 * World.SECONDS / 2));
+        assertThat(stage.world.now() - began).as("the time taken").isLessThan(7 * World.SECONDS / 2);
     }
 
     private static Outcome loadOne(Stage stage) {

@@ -24,7 +24,6 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.World;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.DropStep.Kind;
 import dev.meander.wire.DropStepRequest;
@@ -103,10 +102,7 @@ class DropScenarioTest extends DropScenarios {
 
     @Test
     void aWriteInDoubtIsSavedAfterTwoDropsInARow() {
-        CompletableFuture<Outcome> put = putInDoubtBeside(2);
-
-        KnownIssue.shows(
-                "no longer remembers", () -> assertThat(put.join().saved()).isTrue());
+        assertThat(putInDoubtBeside(2).join().saved()).isTrue();
     }
 
     /** The put's first tries are answered as by a leader that hands over. Any second drop is called 2.5 s later. */

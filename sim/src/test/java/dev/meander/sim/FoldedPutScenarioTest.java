@@ -10,6 +10,7 @@ import dev.meander.client.Outcome;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,15 @@ import org.junit.jupiter.api.Test;
 class FoldedPutScenarioTest {
     @Test
     void aPutToSoundGroundDoesNotShareTheRefusalOfTheOneAfterIt() {
+        putToSoundAndDeadGround(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void norDoesOneWithUnderASecondLeft() {
+        putToSoundAndDeadGround(Duration.ofMillis(900));
+    }
+
+    private static void putToSoundAndDeadGround(Duration timeout) {
         Stage stage = new Stage(3, 6, Map.of("merge.after-ms", "600000"));
         Point down = new Point(48.85, 2.35);
         Point sound = new Point(-30, -60);
@@ -30,11 +40,13 @@ class FoldedPutScenarioTest {
         stage.place(key(bike(0), sound), machines.subList(3, 6));
         stage.place(bike(0).stored().homeKey(), machines.subList(3, 6));
         stage.put(bike(0), sound);
+        var client = stage.cluster.addClient(options -> options.withTimeout(timeout));
+        assertThat(client.writeNow(Edit.put(bike(0), sound)).error()).isNull();
         machines.subList(0, 2).forEach(machine -> machine.stop(false));
         stage.world.runFor(6 * SECONDS);
 
         List<Outcome> outcomes = new ArrayList<>();
-        stage.client.write(
+        client.write(
                 Stream.of(sound, sound, sound, down, down)
                         .map(place -> Edit.put(bike(0), place))
                         .toList(),

@@ -9,10 +9,13 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Principal;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Name;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Patch;
@@ -22,11 +25,13 @@ import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many clients add to the same items of one home. Each add leaves a receipt with all its item's fields. */
@@ -42,6 +47,8 @@ class ReceiptRoomScenarioTest {
     private final Stage stage = new Stage(1, 3, new Settings(Map.of(), HEAP));
     private final Span home = Wire.span(stage.cluster.rangeOf(Span.HOMES.start()));
     private final Calls calls = new Calls(stage.client.loop, stage.cluster.network.attach(stage.client.loop));
+
+    private boolean relayed;
 
     @Test
     void addsAreRefusedWhileTheirReceiptsFillTheirShareOfTheHeap() {
@@ -72,6 +79,22 @@ class ReceiptRoomScenarioTest {
         assertThat(saved * FIELDS.size()).isBetween(128L << 10, 256L << 10);
         assertThat(add("bikes", 1, YEARS_MICROS)).isEqualTo(ITEMS);
         assertThat(add("shops", CLIENTS + 1, 0)).isEqualTo(ITEMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aGrantOfManyLayersLeavesRoomForOthers(boolean ahead, boolean throughRelay) {
+        List<String> layers = IntStream.range(0, 60).mapToObj(i -> "l" + i).toList();
+        Principal other = stage.client.computer.principal;
+        stage.client.computer.principal = new Principal("many", Link.Access.GRANT, other.rights(), Set.copyOf(layers));
+
+        relayed = throughRelay;
+        long aheadMicros = ahead ? YEARS_MICROS : 0;
+        layers.forEach(layer -> IntStream.of(1, 2).forEach(client -> add(layer, client, aheadMicros)));
+
+        stage.client.computer.principal = other;
+        assertThat(add("bikes", 1, aheadMicros)).isEqualTo(ITEMS);
+        assertThat(add("bikes", 2, aheadMicros)).isPositive();
     }
 
     @ParameterizedTest
@@ -117,9 +140,14 @@ class ReceiptRoomScenarioTest {
 
     private Message ask(Message.Builder request) {
         CompletableFuture<Message> reply = new CompletableFuture<>();
-        String leader = stage.leader(home.start()).computer.address();
+        Machine leader = stage.leader(home.start());
+        Machine asked = stage.cluster.machines.stream()
+                .filter(machine -> machine.equals(leader) != relayed)
+                .findFirst()
+                .orElseThrow();
+        request.setRelayTo(relayed ? leader.host().self().getId() : 0);
         return call(stage, _ -> {
-                    calls.call(leader, request, 5 * SECONDS, reply::complete);
+                    calls.call(asked.computer.address(), request, 5 * SECONDS, reply::complete);
                     return reply;
                 })
                 .join();

@@ -13,7 +13,6 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +54,7 @@ class ShortTimeoutScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {200, 700, 1500, 10_000})
+    @ValueSource(longs = {50, 200, 700, 1500, 10_000})
     void writesOfOneItemAreRefusedLongAfterItsGroundHasLostItsMajority(long timeoutMillis) {
         Stage stage = new Stage(3, 5, Map.of());
         SimClient client = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(timeoutMillis)));
@@ -80,12 +79,7 @@ class ShortTimeoutScenarioTest {
                 .map(outcome -> outcome.error().code())
                 .distinct()
                 .toList();
-        Runnable refused = () -> assertThat(codes).containsExactly(ErrorCode.UNAVAILABLE);
-        if (timeoutMillis < 400) {
-            KnownIssue.shows("OUTCOME_UNKNOWN", refused::run);
-        } else {
-            refused.run();
-        }
+        assertThat(codes).containsExactly(ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -37,6 +37,7 @@ public final class BulkLoad {
 
     private final List<Insert> inserts = new ArrayList<>();
     private int unanswered;
+    private long deadlineNanos;
 
     /** On the caller's thread, which spares the client's the sorting. */
     public BulkLoad(List<WriteSpec> writes) {
@@ -59,6 +60,7 @@ public final class BulkLoad {
 
     /** The first half. It needs a server's clock and version, and asks for them unless they are known. */
     public void insert(Scope scope, Runnable done) {
+        deadlineNanos = scope.cluster.loop.nanos() + scope.nanosLeft();
         if (order.length == 0) {
             done.run();
             return;
@@ -113,7 +115,7 @@ public final class BulkLoad {
         }));
     }
 
-    /** The second half. Gives the outcomes of all the writes. */
+    /** The second half, in the time that the first has left. Gives the outcomes of all the writes. */
     public CompletableFuture<List<Outcome>> writeRest(ClientLoops loops) {
         int[] rest = IntStream.concat(Arrays.stream(order), IntStream.range(0, outcomes.length))
                 .filter(i -> outcomes[i] == null)
@@ -122,7 +124,7 @@ public final class BulkLoad {
         if (rest.length == 0) {
             return CompletableFuture.completedFuture(List.of(outcomes));
         }
-        return SplitBatch.submit(Arrays.stream(rest).mapToObj(writes::get).toList(), loops)
+        return SplitBatch.submit(Arrays.stream(rest).mapToObj(writes::get).toList(), loops, () -> false, deadlineNanos)
                 .handle((written, failure) -> {
                     for (int i = 0; i < rest.length; i++) {
                         outcomes[rest[i]] =

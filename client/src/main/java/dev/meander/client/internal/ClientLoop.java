@@ -182,6 +182,14 @@ public final class ClientLoop {
      * the code is {@code OUTCOME_UNKNOWN}, which is the outcome of those that have none.
      */
     public void submit(List<WriteSpec> writes, PendingWrite.Caller caller, Consumer<MeanderException> onFailure) {
+        submit(writes, caller, Long.MAX_VALUE, onFailure);
+    }
+
+    void submit(
+            List<WriteSpec> writes,
+            PendingWrite.Caller caller,
+            long latestNanos,
+            Consumer<MeanderException> onFailure) {
         long bytes = 0;
         for (WriteSpec write : writes) {
             bytes += write.bytes();
@@ -191,7 +199,7 @@ public final class ClientLoop {
                 writes.size(),
                 bytes,
                 onFailure,
-                deadline -> session.submit(deadline, writes, caller, onFailure));
+                deadline -> session.submit(Math.min(deadline, latestNanos), writes, caller, onFailure));
     }
 
     /** Runs the task on the loop, at once if the caller is there. */

@@ -86,6 +86,12 @@ public final class SplitBatch {
 
     public static CompletableFuture<List<Outcome>> submit(
             List<WriteSpec> writes, ClientLoops loops, BooleanSupplier givenUp) {
+        return submit(writes, loops, givenUp, Long.MAX_VALUE);
+    }
+
+    /** It ends by {@code latestNanos}, if that is before its timeout. */
+    static CompletableFuture<List<Outcome>> submit(
+            List<WriteSpec> writes, ClientLoops loops, BooleanSupplier givenUp, long latestNanos) {
         SplitBatch batch = new SplitBatch(writes.size(), givenUp);
         Part[] parts = new Part[loops.writers()];
         int position = 0;
@@ -100,7 +106,7 @@ public final class SplitBatch {
         for (int writer = 0; writer < parts.length; writer++) {
             Part part = parts[writer];
             if (part != null) {
-                loops.number(writer).submit(part.writes, part, part::failed);
+                loops.number(writer).submit(part.writes, part, latestNanos, part::failed);
             }
         }
         return batch.future;

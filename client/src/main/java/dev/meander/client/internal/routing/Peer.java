@@ -35,7 +35,7 @@ public final class Peer {
     long clockAheadMicros = Long.MIN_VALUE / 2;
 
     /** As its last reply showed. */
-    int clusterVersion;
+    public int clusterVersion;
 
     /** Whether every server that it may pass a request on to knows this release's fields. */
     public boolean isUpgraded() {

@@ -13,6 +13,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -226,9 +227,11 @@ public final class Writer implements Lanes.Owner {
      */
     private void refuseWithFollowers(PendingWrite refused, Failure failure, long now) {
         long horizon = now + REFUSAL_NANOS;
+        // From version 4 on, a home hands a write back in time.
+        long soonest = cluster.feed.clusterVersion() >= Protocol.SINCE_0_6 ? now + WriteSender.RETURN_NANOS : horizon;
         PendingWrite spared = refused.inDoubt
                 ? null
-                : refused.unfold(put -> put.ownDeadlineNanos > horizon && !needsAllOf(put.write, refused.write));
+                : refused.unfold(put -> put.ownDeadlineNanos > soonest && !needsAllOf(put.write, refused.write));
         PendingWrite next = refused.inDoubt || spared != null ? null : order.behind(refused);
         refuse(refused, failure);
         if (spared != null) {
@@ -328,6 +331,7 @@ public final class Writer implements Lanes.Owner {
             }
             case STALE_STAMP -> {
                 failure.getHintsList().forEach(cluster.map::learn);
+                pending.inDoubt &= !result.getVoided();
                 if (pending.inDoubt) {
                     order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, "its home no longer remembers it");
                 } else {
@@ -338,12 +342,7 @@ public final class Writer implements Lanes.Owner {
                     delayed.add(pending);
                 }
             }
-            case NOT_SENT -> {
-                if (dropping) {
-                    awaitDrop(pending);
-                }
-                delayed.add(pending);
-            }
+            case NOT_SENT -> handedBack(pending, failure);
             case OVERLOADED -> {
                 pending.refusedBy = peer;
                 if (pending.caller.isBulk()) {
@@ -368,6 +367,21 @@ public final class Writer implements Lanes.Owner {
                 ? Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
                 : Errors.of(result.getFailure());
         order.finish(pending, new Outcome(0, false, error));
+    }
+
+    /** The attempt has had no effect. Another follows, unless it would have too little time for a known outcome. */
+    private void handedBack(PendingWrite pending, Failure failure) {
+        long now = cluster.loop.nanos();
+        long leftNanos = pending.ownDeadlineNanos - now;
+        String cause = failure.getCause();
+        if (cause.equals(Wire.GROUND_SILENT) && leftNanos <= WriteSender.RETURN_NANOS + TICK_NANOS) {
+            refuseWithFollowers(pending, Wire.failure(Failure.Code.UNAVAILABLE, failure.getMessage()), now);
+        } else {
+            if (cause.equals(LayerNames.CLOSED)) {
+                awaitDrop(pending);
+            }
+            delayed.add(pending);
+        }
     }
 
     /** No attempt is made so near the deadline that the write could end in doubt. */

@@ -3,6 +3,7 @@ package dev.meander.server.home.admission;
 import dev.meander.server.config.Heap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Bounds the memory of one server's writes in progress. Writes for a queue that is late may fill only half of it, so
@@ -42,9 +43,12 @@ public final class WriteBudget {
         receiptBytes = byLayer.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** False if there is no room for so many more. The last eighth is only for layers that have a 256th at most. */
-    public boolean reserveReceipts(String layer, long more) {
-        boolean hasLittle = receiptBytesByLayer.getOrDefault(layer, 0L) + more <= maxReceiptBytes / 256;
+    /** False if there is no room for so many more. The last eighth is only for layers that together have a 256th at most. */
+    public boolean reserveReceipts(String layer, Set<String> sharing, long more) {
+        long held = sharing.stream()
+                .mapToLong(each -> receiptBytesByLayer.getOrDefault(each, 0L))
+                .sum();
+        boolean hasLittle = held + more <= maxReceiptBytes / 256;
         if (receiptBytes + reservedReceiptBytes + more > (hasLittle ? maxReceiptBytes : maxReceiptBytes / 8 * 7)) {
             return false;
         }

@@ -56,6 +56,8 @@ public final class HomeState implements RangeState {
     private static final Decision NOT_DUE = refusal(Failure.Code.CONFLICT, "the item has not expired");
     private static final Decision STALE =
             refusal(Failure.Code.STALE_STAMP, "the write is older than its home remembers");
+    private static final Decision VOIDED =
+            new Decision(STALE.result().toBuilder().setVoided(true).build(), null, false, false);
 
     /** A change that is logged, and not yet logged as done. */
     public static final class Pending {
@@ -386,6 +388,9 @@ public final class HomeState implements RangeState {
             cuts.remove(cut);
             return;
         }
+        if (step.getLeavesRows()) {
+            cut = cuts.reopening(cut, step.getClock());
+        }
         LayerClearing clearing = new LayerClearing(cut, items, forgotten, changes);
         table().clear(clearing, changes);
         clearing.finish(span);
@@ -439,9 +444,11 @@ public final class HomeState implements RangeState {
         // A receipt lasts until its stamp is forgotten, so any write whose receipt has expired fails the second test.
         if ((last != null && write.getStamp() < last.stamp())
                 || write.getStamp() < forgotten
-                || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)
-                || cuts.outdates(name, write.getStamp())) {
+                || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)) {
             return STALE;
+        }
+        if (cuts.outdates(name, write.getStamp())) {
+            return cuts.voids(name, write.getStamp()) ? VOIDED : STALE;
         }
         if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.getClient()) >= MAX_RECEIPTS_AHEAD) {
             return CROWDED;

@@ -206,8 +206,31 @@ public final class LayerCuts {
         return byLayer.get(layer).stream().mapToLong(Cut::getVersion).max().orElse(0);
     }
 
+    /**
+     * For a cut that is about to be cleared, at this time. If the layer has hardly been open since the drop before it, retries
+     * that were held up by that one may still be waiting, so it keeps the same receipts.
+     */
+    Cut reopening(Cut cut, long clock) {
+        long upTo = byLayer.get(cut.getDrop().getLayer()).stream()
+                .filter(before -> before.getReopened() != 0 && before.getReopened() >= outdatesBelow(cut))
+                .mapToLong(Cut::getReceiptsCleared)
+                .reduce(outdatesBelow(cut), Math::min);
+        return cut.toBuilder().setReopened(clock).setReceiptsCleared(upTo).build();
+    }
+
     /** The receipts of the dropped rows go with them up to this version, and later ones expire as usual. */
     static long clearsReceiptsUpTo(Cut cut) {
+        return cut.getReopened() == 0 ? outdatesBelow(cut) : cut.getReceiptsCleared();
+    }
+
+    /** Whether drops keep a write of this stamp out until it is forgotten, and have left it any receipt that it had. */
+    boolean voids(ItemName name, long stamp) {
+        List<Cut> cuts = byLayer.get(name.layer());
+        return cuts.stream().anyMatch(cut -> stamp < Math.min(cut.getCleared(), outdatesBelow(cut)))
+                && cuts.stream().allMatch(cut -> stamp >= clearsReceiptsUpTo(cut));
+    }
+
+    private static long outdatesBelow(Cut cut) {
         return cut.getDrop().getStamp() - Clocks.DROP_GRACE_MICROS;
     }
 
@@ -216,7 +239,7 @@ public final class LayerCuts {
         return !byLayer.isEmpty()
                 && byLayer.get(name.layer()).stream()
                         .filter(cut -> cut.getCleared() != 0 || Version2Cuts.outdatesAtOnce(cut))
-                        .anyMatch(cut -> stamp < clearsReceiptsUpTo(cut));
+                        .anyMatch(cut -> stamp < outdatesBelow(cut));
     }
 
     /** Whether no drop stands against a bulk insert of this stamp. */

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkInsert {
     final NewItems items;
+
+    /** It is logged only for its receipt, which tells what an earlier try has done, or stops one that is yet to come. */
+    final boolean skipsAll;
+
     final List<Request> waiting = new ArrayList<>(0);
     private final HomeLeader home;
     private final Consumer<Message.Builder> reply;
@@ -42,7 +46,8 @@ final class BulkInsert {
 
     private boolean ended;
 
-    BulkInsert(HomeLeader home, NewItems items, Consumer<Message.Builder> reply) {
+    BulkInsert(HomeLeader home, NewItems items, boolean skipsAll, Consumer<Message.Builder> reply) {
+        this.skipsAll = skipsAll;
         this.home = home;
         this.items = items;
         this.reply = reply;

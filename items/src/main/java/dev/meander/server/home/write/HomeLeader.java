@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * and until a recovery holds the home. Its successor finishes whatever the log says is pending.
  */
 final class HomeLeader {
-    record Request(ItemName name, Write write, Consumer<WriteResult> reply) {}
+    /** @param granted the layers of its caller's grant; none for any other caller */
+    record Request(ItemName name, Write write, Set<String> granted, Consumer<WriteResult> reply) {}
 
     final Services services;
     final Replicas replicas;
@@ -129,6 +130,14 @@ final class HomeLeader {
         }
     }
 
+    /** See {@link ItemWrite#handBack}. */
+    void handBack(Request request) {
+        ItemWrite itemWrite = itemWrites.get(request.name);
+        if (itemWrite != null && isCurrent()) {
+            itemWrite.handBack(request);
+        }
+    }
+
     private @Nullable BulkInsert insertOf(ItemName name) {
         for (int i = 0; i < inserts.size(); i++) {
             if (inserts.get(i).items.positionOf(name) >= 0) {
@@ -148,6 +157,7 @@ final class HomeLeader {
             return Wire.failure(Failure.Code.OVERLOADED, "the home's leader is new");
         }
         BitSet busy = new BitSet();
+        busy.set(0, insert.items.size(), insert.skipsAll);
         itemWrites.keySet().stream()
                 .mapToInt(insert.items::positionOf)
                 .filter(at -> at >= 0)

@@ -162,13 +162,14 @@ public final class InsertService {
             Failure stale =
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));
-        } else if (mayBeUndone(items.request, leader)
-                || (!items.request.getRepeat() && leader.state().wouldSkip(items.request.getId(), items.sample()))) {
+        } else if (!items.request.getRepeat()
+                && (mayBeUndone(items.request, leader)
+                        || leader.state().wouldSkip(items.request.getId(), items.sample()))) {
             // It is not logged. It has waited for its turn, which paces the single writes that follow.
             callers.expectWrites(items.size());
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));
         } else {
-            new BulkInsert(leader, items, reply).begin();
+            new BulkInsert(leader, items, mayBeUndone(items.request, leader), reply).begin();
         }
     }
 }

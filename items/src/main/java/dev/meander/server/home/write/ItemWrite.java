@@ -74,6 +74,12 @@ final class ItemWrite implements GroundCaller.Sender {
     private boolean departing;
     private boolean metFloor;
 
+    /** The request that waits to hear whether its ground can take it, if any. */
+    private @Nullable Request checking;
+
+    /** How many such requests have been handed back. Their verdicts still come. */
+    private int handedBack;
+
     /** The question to the ground that the write waits for, if any. */
     private @Nullable Inspection inspection;
 
@@ -191,6 +197,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 request = new Request(
                         name,
                         Increments.resolve(write(), attributes),
+                        requireNonNull(request).granted(),
                         requireNonNull(request).reply());
             } catch (IllegalArgumentException e) {
                 unmet = true;
@@ -208,7 +215,13 @@ final class ItemWrite implements GroundCaller.Sender {
         Key from = origin == HomeRow.NOWHERE ? null : name.groundKey(origin);
         // A patch that keeps the position has no cell of its own.
         boolean leaves = cell != origin && !write().getPatch().getKeepPosition();
+        checking = request;
+        int earlier = handedBack;
         home.ground.check(to, from, refusal -> {
+            if (handedBack != earlier) {
+                return;
+            }
+            checking = null;
             Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
             if (!home.isCurrent()) {
                 home.end();
@@ -218,6 +231,21 @@ final class ItemWrite implements GroundCaller.Sender {
                 refuseSoon(failure);
             }
         });
+    }
+
+    /** Its client is about to give up, and would not know that a write which still waits for the check has had no effect. */
+    void handBack(Request hurried) {
+        WriteResult result = failed(Wire.failure(
+                Failure.Code.NOT_SENT,
+                Wire.GROUND_SILENT,
+                "a ground range that the write needs has not answered in time"));
+        if (hurried.equals(checking)) {
+            handedBack++;
+            checking = null;
+            finish(result);
+        } else if (checking != null && queued != null && queued.remove(hurried)) {
+            hurried.reply().accept(result);
+        }
     }
 
     /** Not at once, or a long queue for this name would be refused by recursion. */
@@ -250,7 +278,7 @@ final class ItemWrite implements GroundCaller.Sender {
     Failure reserveReceipt() {
         Growth growth =
                 home.state().ledger().growth(row, write(), home.services.clock().now());
-        Failure refusal = home.receipts.reserve(name, growth);
+        Failure refusal = home.receipts.reserve(requireNonNull(request), growth);
         reserved = refusal == null ? growth : Growth.NONE;
         return refusal;
     }

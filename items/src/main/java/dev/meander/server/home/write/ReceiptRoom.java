@@ -2,13 +2,14 @@ package dev.meander.server.home.write;
 
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 
-import dev.meander.protocol.ItemName;
+import com.google.common.collect.Sets;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.home.state.ReceiptLedger;
 import dev.meander.server.home.state.ReceiptLedger.Growth;
 import dev.meander.wire.Failure;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the writes of one home only while there is room for the receipts that its {@link ReceiptLedger} counts. */
@@ -29,16 +30,20 @@ final class ReceiptRoom {
         this.counters = counters;
     }
 
-    /** Null if it is reserved, and then it must be released. */
+    /** Null if it is reserved, and then it must be released. The layers of a grant have one share between them. */
     @Nullable
-    Failure reserve(ItemName name, Growth growth) {
+    Failure reserve(HomeLeader.Request request, Growth growth) {
+        if (growth.equals(Growth.NONE)) {
+            return null;
+        }
+        Set<String> layers = Sets.union(request.granted(), Set.of(request.name().layer()));
         long ahead = reservedAhead + growth.ahead();
         if (growth.ahead() > 0
                 && (ledger.aheadBytes() + ahead > MAX_AHEAD_BYTES
-                        || ledger.aheadBytes(name.layer()) + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
+                        || layers.stream().mapToLong(ledger::aheadBytes).sum() + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
             return refusal("too many writes have stamps that are ahead of the servers' clock");
         }
-        if (growth.bulky() > 0 && !budget.reserveReceipts(name.layer(), growth.bulky())) {
+        if (growth.bulky() > 0 && !budget.reserveReceipts(request.name().layer(), layers, growth.bulky())) {
             return refusal("the server has no room for more receipts of items that many clients have lately written");
         }
         reservedAhead = ahead;

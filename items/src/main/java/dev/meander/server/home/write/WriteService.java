@@ -3,6 +3,8 @@ package dev.meander.server.home.write;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
@@ -30,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and admits clients' writes, and hands each to the leader of its home. */
@@ -65,6 +68,8 @@ public final class WriteService {
         int requestBytes = request.getSerializedSize();
         WriteReplies.Outcomes outcomes =
                 replies.begin(request.getWritesCount(), progressTag, caller, () -> room.addRequest(-requestBytes));
+        Set<String> granted = grantedLayers(request, caller);
+        Map<Integer, Runnable> handBacks = new LinkedHashMap<>();
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -87,13 +92,33 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            leader.submit(new HomeLeader.Request(name, write, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, write, granted, result -> {
                 room.leave(bytes);
+                if (!handBacks.isEmpty()) {
+                    handBacks.remove(position);
+                }
                 outcomes.set(position, result);
-            }));
+            });
+            if (request.getPatienceMs() > 0) {
+                handBacks.put(position, () -> leader.handBack(one));
+            }
+            leader.submit(one);
+        }
+        long patienceNanos = request.getPatienceMs() * 1_000_000L;
+        if (!handBacks.isEmpty() && patienceNanos < services.map().failover().stallNanos()) {
+            services.loop()
+                    .schedule(
+                            patienceNanos, () -> List.copyOf(handBacks.values()).forEach(Runnable::run));
         }
         room.addRequest(requestBytes);
         outcomes.countDown();
+    }
+
+    private static Set<String> grantedLayers(WriteRequest request, Caller caller) {
+        Set<String> own = caller.link().principal().layers();
+        return own != null
+                ? own
+                : ImmutableSet.copyOf(Iterables.limit(request.getGrantLayersList(), RequestLimits.MAX_LAYERS));
     }
 
     private static WriteResult fromOtherEpoch(Replica home, long epoch) {

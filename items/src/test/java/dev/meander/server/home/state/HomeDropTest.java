@@ -88,6 +88,38 @@ class HomeDropTest {
     }
 
     @Test
+    void aDropRightAfterAnotherKeepsItsReceiptsAndVoidsOnlyWhatNeverHappened() {
+        finish(log(write(1, SECOND)));
+        Decision recent = log(write(2, 9 * SECOND));
+        finish(recent);
+        dropAt(1, 10 * SECOND, 14 * SECOND);
+        dropAt(2, 15 * SECOND, 16 * SECOND);
+
+        assertThat(log(write(1, SECOND)).result().getVoided()).isFalse();
+        assertThat(log(write(2, 9 * SECOND)).result()).isEqualTo(recent.result());
+        assertThat(log(write(3, 9 * SECOND)).result().getVoided()).isTrue();
+        assertThat(home.items()).isZero();
+    }
+
+    @Test
+    void aLaterDropClearsThoseReceiptsAndVoidsNothing() {
+        finish(log(write(2, 9 * SECOND)));
+        dropAt(1, 10 * SECOND, 11 * SECOND);
+        dropAt(2, 15 * SECOND, 16 * SECOND);
+
+        var repeat = log(write(2, 9 * SECOND)).result();
+        assertThat(repeat.getFailure().getCode()).isEqualTo(Failure.Code.STALE_STAMP);
+        assertThat(repeat.getVoided()).isFalse();
+    }
+
+    private void dropAt(long run, long called, long cleared) {
+        Drop drop = DROP.toBuilder().setId(run).setStamp(called).build();
+        List.of(DropStep.Kind.CLOSE, DropStep.Kind.CUT, DropStep.Kind.CLEAR)
+                .forEach(kind -> take(
+                        step(kind).setDrop(drop).setRun(run).setClock(cleared).setLeavesRows(true)));
+    }
+
+    @Test
     void aDropNeverBeginsAgainNorAfterALaterOne() {
         drop();
         Drop earlier = DROP.toBuilder().setId(8).setStamp(9 * SECOND).build();
