@@ -226,6 +226,12 @@ class ColdStartScenarioTest {
     @Test
     void aLoadingServerLeavesNoWriteToDeadGroundInDoubt() {
         Stage stage = new Stage(1, 6, Map.of());
+        // As before cluster version 4, where no home hands a write back.
+        stage.cluster.network.setCensor(message -> message.hasWrite()
+                ? message.toBuilder()
+                        .setWrite(message.getWrite().toBuilder().clearPatienceMs())
+                        .build()
+                : message);
         stage.put(Stage.bike(0), PLACE);
         List<Machine> homes = stage.cluster.machines.subList(0, 3);
         List<Machine> ground = stage.cluster.machines.subList(3, 6);
