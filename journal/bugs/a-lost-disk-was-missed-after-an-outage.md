@@ -7,5 +7,10 @@
 **Cause.** A starting server counts every server whose state has changed since its disk stopped, since that may have recorded a pair meanwhile. The dead server's zone-mate had an earlier, replaced disk. That was struck off a second before
 the outage, which is less than the seed's `checkpoint.ms`. So two servers seemed to be away.
 
-**Open.** The cause is read from the seed's trace. We tried not counting a disk that was already listed as replaced, and has only been struck off since. `OldDiskScenarioTest` and `HiddenWritesScenarioTest` passed with that.
-It was left out, since it changes a rule for old copies and had not been run on real processes. It has no test yet.
+**Fix.** A disk that was already listed as replaced, and is now gone, does not count while the disk that has its name is still active. It could have recorded a pair only by taking that name back.
+An earlier attempt lacked that condition, and so would have overlooked a disk that came back, served and was drained.
+
+**Cost.** None.
+
+**Tests.** `OutageScenarioTest.aDiskThatIsStruckOffJustBeforeALossOfPowerIsNotMissed`, whose three seeds failed before, and `AnswersTest.aDiskThatWasReplacedBeforeTheStopCountsOnlyIfItMayHaveComeBack`.
+It has not been run on real processes.

@@ -31,5 +31,8 @@ The seeds used to step around the worse form, by starting dead servers until the
 **An attempt.** The window is as long as `checkpoint.ms`: with 60 s, both forms still show 3 s after the move. We had a change of a range's voters, or of the list of servers, begin a checkpoint at the next tick.
 That healed both forms with 60 s, and the three known issues' tests too. But a loss of power 0.3 s after a move onto a spare still waited, and one case of `writesGoOnThoughTheirLeaderReachesTooFewServers` failed. Neither was traced, so it was left out.
 
+**Narrowed.** Such a change now begins a checkpoint within 0.5 s, whatever `checkpoint.ms` is (`OutageScenarioTest.soItDoesIfCheckpointsAreRare`, which failed before). Nothing changes at the default.
+With a longer setting, moves cost up to two checkpoints a second. No checkpoint can close the window: that takes the first option above, for which there was no time.
+
 **Tests.** In `OutageScenarioTest`, `aLossOfPowerJustAsADeadServerWasEmptiedNeedsOneVouch` and `aLossOfPowerJustAsADeadServerWasEmptiedOntoASpareLeavesNoQuorum` show the two forms as known issues.
 `aLossOfPowerSoonAfterADeadServerWasEmptiedEndsUnaided` shows that both are over 3 s after the move.

@@ -21,9 +21,11 @@ import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Vouches;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import dev.meander.wire.Order;
+import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,11 +53,13 @@ class OutageScenarioTest {
 
     private final SetMultimap<Machine, Long> partners = HashMultimap.create();
     private final Map<Machine, Stop> stops = new HashMap<>();
+    private final Map<String, String> settings = new HashMap<>(Map.of("repair.after-ms", "600000"));
     private Stage stage;
     private boolean writing = true;
 
     private void start(long seed, int servers) {
-        stage = new Stage(seed, servers, Map.of("range.max-items", "20", "repair.after-ms", "600000"));
+        settings.put("range.max-items", "20");
+        stage = new Stage(seed, servers, settings);
         stage.populate(ITEMS);
         stage.rest();
         write(0);
@@ -531,6 +535,37 @@ class OutageScenarioTest {
         assertServesWithout(emptyOneOfSevenAndLosePower(3000, ontoASpare));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesIfCheckpointsAreRare(boolean ontoASpare) {
+        settings.put("checkpoint.ms", "60000");
+        assertServesWithout(emptyOneOfSevenAndLosePower(3000, ontoASpare));
+    }
+
+    /** Some have saved that the disk is gone, and the others learn it as they start. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aDiskThatIsStruckOffJustBeforeALossOfPowerIsNotMissed(long seed) {
+        start(seed, 6);
+        Machine renewed = zone(1).getFirst();
+        long oldDisk = renewed.host().self().getId();
+        renewed.stop(true);
+        renewed.drive.image = new DiskImage();
+        renewed.start();
+        List<Machine> all = stage.cluster.machines;
+        stage.cluster.await("the replacement", 30, () -> allList(all, oldDisk, Server.State.REPLACED));
+        stage.cluster.await("the striking off", 120, () -> allList(zone(0), oldDisk, Server.State.GONE));
+        losePower(zone(2), 600);
+        losePower(stage.cluster.running(), 0);
+        assertServesWithout(List.of(zone(1).getLast()));
+    }
+
+    private static boolean allList(List<Machine> machines, long node, Server.State state) {
+        return machines.stream()
+                .map(machine -> machine.host().map().server(node))
+                .allMatch(server -> server != null && server.getState() == state);
+    }
+
     private @Nullable Throwable errorAfterAStartWithout(List<Machine> dead) {
         stage.cluster.machines.stream()
                 .filter(machine -> !machine.up() && !dead.contains(machine))
@@ -541,7 +576,7 @@ class OutageScenarioTest {
 
     /** Returns two servers that share no range, and the emptied one. A spare held nothing before. */
     private List<Machine> emptyOneOfSevenAndLosePower(long gapMillis, boolean ontoASpare) {
-        stage = new Stage(1, 7, new Settings(Map.of("repair.after-ms", "600000")), machine -> machine.setZone("a"));
+        stage = new Stage(1, 7, new Settings(settings), machine -> machine.setZone("a"));
         stage.populate(ITEMS);
         stage.rest();
         List<Machine> all = stage.cluster.machines;

@@ -47,10 +47,24 @@ final class Answers {
         this.zones = listed.stream().collect(toMap(Server::getId, Server::getZone));
         this.listedAtStart = listedAtStart.stream().collect(toMap(Server::getId, Server::getState));
         this.members = holders.with(listed.stream()
-                .filter(server -> server.getState() != this.listedAtStart.get(server.getId()))
+                .filter(server -> hasChanged(server) && !wasOnlyStruckOff(server, listed))
                 .collect(toMap(Server::getId, Server::getZone)));
         Set<Long> zone = Maps.filterValues(zones, zoneOf(self)::equals).keySet();
         this.ownZone = zoneOf(self).isEmpty() || zone.containsAll(this.holders) ? Set.of(self) : Set.copyOf(zone);
+    }
+
+    private boolean hasChanged(Server server) {
+        return server.getState() != listedAtStart.get(server.getId());
+    }
+
+    /** A replaced disk is no recorder. To become one again, it would have had to replace the disk that has its name. */
+    private boolean wasOnlyStruckOff(Server server, List<Server> listed) {
+        return server.getState() == Server.State.GONE
+                && listedAtStart.get(server.getId()) == Server.State.REPLACED
+                && listed.stream()
+                        .anyMatch(other -> other.getName().equals(server.getName())
+                                && other.getState() == Server.State.ACTIVE
+                                && !hasChanged(other));
     }
 
     /** Whether other holders share this server's zone, and none of them is among these. */

@@ -83,6 +83,33 @@ class AnswersTest {
         assertThat(waitsAmongSeven(null, before, now)).isEqualTo(waits);
     }
 
+    /** Server 1 is silent, and disk 5 had replaced disk 6, which is now gone. */
+    @ParameterizedTest
+    @CsvSource({"ACTIVE, false", "REPLACED, true"})
+    void aDiskThatWasReplacedBeforeTheStopCountsOnlyIfItMayHaveComeBack(Server.State successor, boolean waits) {
+        List<Server> before = withTwoDisksOfOneName(ACTIVE, Server.State.REPLACED);
+        ClusterQuorum holders =
+                new ClusterQuorum(before.subList(0, 6).stream().collect(toMap(Server::getId, Server::getZone)));
+        Answers answers = new Answers(
+                0,
+                Maps.asMap(Set.of(2L, 3L, 4L, 5L), _ -> SOUND),
+                holders,
+                before,
+                withTwoDisksOfOneName(successor, Server.State.GONE));
+        assertThat(answers.mayHaveGoneOn(Set.of(1L), Set.of())).isEqualTo(waits);
+    }
+
+    private static List<Server> withTwoDisksOfOneName(Server.State newer, Server.State older) {
+        return IntStream.range(0, 7)
+                .mapToObj(node -> Server.newBuilder()
+                        .setId(node)
+                        .setName("n" + Math.min(node, 5))
+                        .setZone("z" + Math.min(node, 5) % 3)
+                        .setState(node == 6 ? older : node == 5 ? newer : ACTIVE)
+                        .build())
+                .toList();
+    }
+
     /** There are no zones. Servers 1 and 2 are silent, and 3 to 5 answer. The last holds replicas only if it is active. */
     private static boolean waitsAmongSeven(@Nullable Testimony ofLast, Server.State before, Server.State now) {
         Map<Long, Testimony> testimonies = new HashMap<>(Map.of(3L, SOUND, 4L, SOUND, 5L, SOUND));

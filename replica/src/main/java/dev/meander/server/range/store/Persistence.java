@@ -22,6 +22,7 @@ import dev.meander.storage.Disk;
 import dev.meander.wire.DiskHistory;
 import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
+import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
@@ -53,9 +54,12 @@ public final class Persistence implements ReplicaHost.Store {
     /** The causal clock is taken to have run for up to a day since it was last saved, as it can while disks hang. */
     private static final long MAX_UNSAVED_NANOS = 86_400_000_000_000L;
 
+    /** After a loss of power, quorums are counted by the saved servers and voters, so no setting may delay those further. */
+    private static final long UNSAVED_MEMBERS_NANOS = 500_000_000;
+
     private record Waiter(long number, Runnable task) {}
 
-    private record Saved(long index, Span span) {}
+    private record Saved(long index, Span span, Members members) {}
 
     private interface Read<T> {
         void begin(Span span, T reader, Consumer<T> done, Runnable damaged);
@@ -371,13 +375,24 @@ public final class Persistence implements ReplicaHost.Store {
             full = !full;
             LOG.warn(full ? "the disk is full: writes are refused until there is room" : "the disk has room again");
         }
-        boolean due = nowNanos - checkpointNanos >= services.settings().nanos(Setting.CHECKPOINT_MS);
+        long ageNanos = nowNanos - checkpointNanos;
+        boolean due = ageNanos >= services.settings().nanos(Setting.CHECKPOINT_MS)
+                || (ageNanos >= UNSAVED_MEMBERS_NANOS && hasUnsavedMembers());
         boolean large =
                 changes.bytes() > heap.earlyCheckpoint() || loggedBytes - retiredBytes > heap.unretiredLog() / 4;
         boolean cramped = loggedBytes > retiredBytes && !hasRoomToLog(loggedBytes - retiredBytes);
         if (checkpointsInFlight == 0 && (due || large || cramped)) {
             checkpoint();
         }
+    }
+
+    private boolean hasUnsavedMembers() {
+        return !services.map().servers().equals(savedServers)
+                || changed.stream().anyMatch(replica -> {
+                    Saved saved = savedReplicas.get(replica.id());
+                    return saved == null
+                            || !saved.members.equals(replica.descriptor().getMembers());
+                });
     }
 
     private void checkpoint() {
@@ -445,7 +460,7 @@ public final class Persistence implements ReplicaHost.Store {
     /** Peers know an old disk by its count of log syncs, so one must come between a freeze's checkpoint and its report. */
     private void saved(Replica replica, RangeDescriptor range, long index) {
         if (replica.status != Replica.Status.REMOVED) {
-            savedReplicas.put(replica.id(), new Saved(index, Wire.span(range)));
+            savedReplicas.put(replica.id(), new Saved(index, Wire.span(range), range.getMembers()));
         }
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
             log(replica, RaftState.getDefaultInstance(), () -> {
