@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import dev.meander.client.Item;
 import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
-import dev.meander.client.internal.rows.ArraySpace;
 
 /**
  * The memory of the watches' pages that wait for room to be sent. Watches share an item's value until each encodes it, so it
@@ -39,11 +38,17 @@ public final class WaitingPages {
     private void count(WatchPage page, int sign) {
         for (WatchEvent event : page.events()) {
             long size = EVENT_BYTES;
-            if (event.item() instanceof Item item) {
+            Item item = event.item();
+            if (item != null) {
                 int others = sign > 0 ? values.add(item.value(), 1) : values.remove(item.value(), 1) - 1;
-                size += item.memory() - (others > 0 ? ArraySpace.of(item.value().length) : 0);
+                size += (others > 0 ? withoutValue(item) : item).memory();
             }
             bytes += sign * size;
         }
+    }
+
+    private static Item withoutValue(Item item) {
+        return new Item(
+                item.layer(), item.id(), item.lat(), item.lon(), new byte[0], item.version(), item.fields(), null);
     }
 }
