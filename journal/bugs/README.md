@@ -19,6 +19,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
 - [`recover` took out items that a sound copy had, one entry behind](a-copy-one-entry-behind-lends-nothing.md)
 - [A cursor that sleeps through 512 barriers expires](a-cursor-expires-after-512-barriers.md)
+- [A gateway that was cut off gave its status to a revoked token](a-cut-off-gateway-gives-status-to-a-revoked-token.md)
 - [A server that was cut off vouches for a disk that lacks acknowledged writes](a-cut-off-witness-vouches.md)
 - [One bad block in a home kept `recover` from naming any of its lost items](a-damaged-home-names-no-lost-item.md)
 - [A write whose id began with `-h` did nothing, and exited 0](a-dash-makes-a-write-a-request-for-help.md)
@@ -40,6 +41,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A feed's first call outlasted a timeout of 234 ms](a-feeds-first-call-outlasted-a-short-timeout.md)
 - [A cursor of fences did not pass between HTTP and Java](a-fence-cursor-held-in-one-door-only.md)
 - [A fetch of many cold keys pushed its own first key out of memory](a-fetch-pushed-out-its-own-first-key.md)
+- [A forbidden batch was parsed whole](a-forbidden-batch-was-parsed-whole.md)
 - [With one full disk, a restart of all three servers leaves the cluster down](a-full-disk-blocks-a-restart.md)
 - [Reads failed beside a full follower and a dead server](a-full-follower-blocks-reads.md)
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
@@ -63,7 +65,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A lease remembered only its last waiter, and a scan went on after its timeout](a-lease-forgot-its-waiters.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
-- [A load can take twice its timeout (open)](a-load-takes-two-timeouts.md)
+- [A load can take twice its timeout](a-load-takes-two-timeouts.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [A loading server left writes to dead ground in doubt](a-loading-server-left-writes-to-dead-ground-in-doubt.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
@@ -98,6 +100,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A remnant was erased before `recover` had searched it](a-remnant-goes-before-recover-reads-it.md)
 - [`meander patch` with two `--add` of one field applied only the last](a-repeated-add-was-lost.md)
 - [A change of leader left an import's batch in doubt](a-repeated-insert-stayed-in-doubt.md)
+- [A load ended in doubt though its home answered](a-repeated-insert-stays-in-doubt.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
 - [A partner's restart ended its pair without proof](a-restart-ended-a-pair.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
@@ -135,6 +138,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A watch of no ground ends all others](a-watch-of-no-ground-ends-all-others.md)
 - [A wave of reports deposed a slow control leader](a-wave-of-reports-deposed-the-control-leader.md)
 - [A nearest search gave more items than its limit](a-whole-reply-skipped-the-limit.md)
+- [A woken Kafka worker put old changes after new ones](a-woken-kafka-worker-repeats-old-changes.md)
 - [A put in doubt outlived its client's drop by landing in the middle of it](a-write-in-doubt-lands-inside-a-drop.md)
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [The restart of a zone failed the searches that were running](a-zones-restart-failed-streams.md)
@@ -149,6 +153,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An import ran a slow server out of memory](an-import-exhausts-a-slow-server.md)
 - [An import under many watches silenced all others](an-import-silenced-all-watches.md)
 - [After an interrupted run, `recover` held every home](an-interrupted-recovery-holds-every-home.md)
+- [The unsure file of an interrupted run kept rows of items that were put back](an-interrupted-runs-file-kept-old-rows.md)
 - [An isolated leader kept its range](an-isolated-leader-kept-its-range.md)
 - [An item was both set back and in the file of unsure items](an-item-is-set-back-and-unsure.md)
 - [An old build failed on an upgraded folder with a parser's error](an-old-build-called-a-folder-corrupt.md)
@@ -257,6 +262,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`StringConverter` sent an array's address for the value](kafka-string-converter-loses-value.md)
 - [A burst of moves filled the disks with kept rows, and the room did not come back](kept-rows-fill-the-disks.md)
 - [A founder that was killed in its first start never founded](killed-founder-never-founds.md)
+- [The Kubernetes manifest may put two of three servers in one zone](kubernetes-may-crowd-a-zone.md)
 - [A burst of nearest searches over large values killed a gateway](large-nearest-answers-killed-a-gateway.md)
 - [Large pages of changes killed the gateway](large-pages-of-changes-killed-the-gateway.md)
 - [Reads that waited were limited in number, but not in size](large-reads-that-wait-had-no-limit.md)
@@ -293,6 +299,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [The `recover` of 0.3.0 gave up a running server of an upgraded cluster](old-recover-gives-up-a-survivor.md)
 - [A quoted TSV cell was cut to its first line](old-tsv-export-cut.md)
 - [One full voter made its ranges refuse moves and deletes, and a disk with no space stayed full](one-full-voter-refuses-moves.md)
+- [One large value ended many watches](one-large-value-ended-many-watches.md)
 - [One layer could take all the room for bulky receipts](one-layer-took-all-room-for-receipts.md)
 - [One put blocked a call of overlapping fences](one-put-blocked-overlapping-fences.md)
 - [One reboot lost the time of a whole stop](one-reboot-lost-a-whole-stop.md)
@@ -410,6 +417,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Two drops in a row leave a write in doubt](two-drops-leave-a-write-in-doubt.md)
 - [Two fast clocks expired items early](two-fast-clocks-expired-items-early.md)
 - [Items expire early after two machines of three were paused, though the third ran on](two-paused-machines-expire-early.md)
+- [A decimal comma in `value` cast no doubt, and "decimal degrees" stopped an import](two-small-misreadings-of-tables.md)
 - [An answer was stale when the client's and the server's clocks both stopped](two-stopped-clocks-stale-answer.md)
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)

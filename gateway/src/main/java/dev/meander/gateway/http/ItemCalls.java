@@ -98,7 +98,8 @@ final class ItemCalls {
                 exchange,
                 body,
                 built -> WriteFields.batch(body, entry -> {
-                    if (entry.write() instanceof Write write) {
+                    Write write = entry.write();
+                    if (write != null) {
                         client.require(write);
                     }
                     built.accept(memoryOf(entry));
