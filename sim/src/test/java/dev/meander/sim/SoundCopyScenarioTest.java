@@ -413,9 +413,11 @@ class SoundCopyScenarioTest {
             stage.cluster.order(Order.newBuilder().setRange(left).setMerge(right));
             return stage.cluster.rangeOf(border).getId() == left;
         });
+        damaged.drive.checkpointsHang = true;
         sound.stop(true);
         write(Write.put("bikes", "b9", ROME.lat(), ROME.lon(), new byte[1]));
         stopAll(false);
+        damaged.drive.checkpointsHang = false;
         assertThat(damaged.drive.image.records()).containsKey(right);
         damaged.drive.damage(Span.of(item));
         damaged.drive.damage(Span.of(bike(0).stored().homeKey()));
