@@ -14,8 +14,11 @@
 every note since the lender's last, and both have applied the same drops, a row without a later note has stayed (`Plan.knowsRemovalsSince`). The first draft also lent rows that had such a note, and left them to the comparison.
 That could bring back an item which had moved and was then deleted on lost ground.
 
-It costs one more read of the block's keys. A lent row may lack a write in place that only the bad block had, as a lagging best copy's may.
+It costs one more read of the block's keys.
+
+**That fix served old values without a word,** as a model reviewing it found. A write in place leaves no note, so a row that has stayed may be outdated. If no home can tell, each such item is now listed as having gone back
+(`itsRowsAreListedSinceItMayHaveMissedAWriteInPlace`). The list then also names items that are whole, since no disk says which were written. The unsure file was not used for them: an import could undo a patch that the log's end has applied.
 
 **What cannot be fixed.** If the lender has missed a departure whose note is in a bad block or forgotten, and the home is lost, no disk says which item left. All such rows are unsure, and rightly so.
 
-**Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`, and in `DoubtfulRowsScenarioTest` the four from `soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing` on.
+**Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`, and in `DoubtfulRowsScenarioTest` the five from `soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing` on.

@@ -227,6 +227,22 @@ class DoubtfulRowsScenarioTest {
         assertThat(operator.unsureRows).isEmpty();
     }
 
+    /** No disk says which of the two bikes was written. */
+    @Test
+    void itsRowsAreListedSinceItMayHaveMissedAWriteInPlace() {
+        lagging.stop(false);
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        best.drive.damage(Span.GROUND);
+        List.of(best, lagging).forEach(machine -> loseReplicas(machine, Span.HOMES));
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertThat(findings.setBack().first()).containsExactlyInAnyOrder(B0, bike(1).stored());
+    }
+
     /** Without the note, no disk says which of the two bikes has gone. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -150,24 +150,35 @@ final class Lending {
     /** A lagging copy's row may have been deleted since. Unless some home would know of that, it is only a spare. */
     private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
         Spares.Source source = new Spares.Source(lender, loan.span(), loan.best());
-        return gone(loan, lender, lacking)
-                .thenCompose(gone -> stayed(loan, lender, lacking).thenCompose(stayed -> {
-                    Map<Boolean, List<Place>> sure = lacking.stream()
-                            .filter(item -> !gone.contains(item))
-                            .collect(partitioningBy(item -> stayed.test(item)
-                                    || plan.knowsDeletes(
-                                            ItemName.of(item.getName()).homeKey(), lender)));
-                    return lend(source, requireNonNull(sure.get(true)))
-                            .thenCompose(_ ->
-                                    addSpares(requireNonNull(sure.get(false)).iterator(), source));
-                }));
+        boolean current = Plan.haveSameLog(lender, loan.best()) || Plan.lacksOnlyTail(lender, loan.best());
+        return gone(loan, lender, lacking).thenCompose(gone -> {
+            Map<Boolean, List<Place>> sure = lacking.stream()
+                    .filter(item -> !gone.contains(item))
+                    .collect(partitioningBy(item -> current
+                            || plan.knowsDeletes(ItemName.of(item.getName()).homeKey(), lender)));
+            return lend(source, requireNonNull(sure.get(true)))
+                    .thenCompose(_ -> lendIfStayed(loan, source, requireNonNull(sure.get(false))));
+        });
+    }
+
+    /** A write in place leaves no note. So a row that has stayed may still be old, and no home is left to tell the comparison. */
+    private CompletableFuture<?> lendIfStayed(Plan.Loan loan, Spares.Source source, List<Place> items) {
+        return stayed(loan, source.lender(), items).thenCompose(test -> {
+            Map<Boolean, List<Place>> stayed = items.stream().collect(partitioningBy(test));
+            List<Place> rows = requireNonNull(stayed.get(true));
+            rows.stream()
+                    .filter(row -> !lent.containsKey(row.getName()))
+                    .forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.SET_BACK));
+            return lend(source, rows)
+                    .thenCompose(
+                            _ -> addSpares(requireNonNull(stayed.get(false)).iterator(), source));
+        });
     }
 
     /** Which of the lender's items are proven not to have left their keys by an entry that the best copy has applied. */
     private CompletableFuture<Predicate<Place>> stayed(Plan.Loan loan, Copy lender, List<Place> items) {
-        boolean current = Plan.haveSameLog(lender, loan.best()) || Plan.lacksOnlyTail(lender, loan.best());
-        if (current || items.isEmpty() || !Plan.knowsRemovalsSince(lender, loan.best())) {
-            return completedFuture(_ -> current);
+        if (items.isEmpty() || !Plan.knowsRemovalsSince(lender, loan.best())) {
+            return completedFuture(_ -> false);
         }
         RecoveryRequest.Builder question = RecoveryRequest.newBuilder();
         question.getDenyBuilder()
