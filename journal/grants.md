@@ -119,5 +119,5 @@ The peak mix at 6,000 a second took 123, 132, 128 and 127 µs of the Java client
 ### What is left
 
 - Streams still delay their gateway's other callers, as above.
-- Grids with a condition delay the callers of all gateways, and in two of seven runs two or three calls were refused as `overloaded`. From the code, a grid's first request to each range waits among the small reads, though it tests every row. That was not traced.
+- Grids with a condition delay the callers of all gateways, and in two of seven runs two or three calls were refused as `overloaded`. From the code, a grid's first request to each range waits among the small reads, though it tests every row. That was not traced. `ReadQueueTest.norShouldOneCallersGridsDelayAnotherCallerOfTheirRange` shows that wait, and is expected to fail. There was no time to try a fix. Putting such grids among the later pages would make every filtered tile wait behind streams.
 - Turns go by call and by range, never by token. So a caller with more calls in progress gets more.

@@ -102,5 +102,5 @@ With 32,000 vertices, an outline takes 0.15 s and 700 lakes 0.3 s. The worst fou
 
 ## Left
 
-- One thread reads, matches and lists, and does not read ahead. A listing of very many items holds up the other watches of its gateway.
+- One thread reads, matches and lists, and does not read ahead.
 - Fences take no conditions, and cannot change under one cursor.

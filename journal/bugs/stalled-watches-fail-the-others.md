@@ -14,8 +14,10 @@ A watch stops taking records at 8 KiB, but only after the event that passed that
 
 ## Fix
 
-While several watches hold over half of it, those whose callers have taken no page for a second end as `overloaded`, and can be resumed. In that second, another call may still be refused once.
+While several watches hold over half of it, those whose callers have taken no page for a second end as `overloaded`, and can be resumed.
+
+In that second, another call could still be refused. So once they hold three quarters, those that were read longest ago end at once. The cost is that a watch which is being read may end there too, and has to be resumed.
 
 ## Test
 
-`WatchScenarioTest.callersThatDoNotReadLeaveMemoryForOneThatDoes`, and the mutation `watch-stalled-callers`.
+`WatchScenarioTest.callersThatDoNotReadLeaveMemoryForOneThatDoes`, `WatchNeighbourScenarioTest.watchesThatHaveOnlyJustStalledLeaveMemoryForASearch`, and the mutation `watch-stalled-callers`.

@@ -8,6 +8,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.VersionClock;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Message;
 import dev.meander.wire.Warmth;
 import java.util.ArrayDeque;
@@ -142,6 +143,23 @@ class ReadQueueTest {
         for (int i = 0; i < reads; i++) {
             queue.submit(1, read("small", 100), caller);
         }
+    }
+
+    /** A grid's first request waits among the small reads of its range. */
+    @Test
+    void norShouldOneCallersGridsDelayAnotherCallerOfTheirRange() {
+        for (int i = 0; i < 64; i++) {
+            queue.submit(1, read("grid", 500), caller);
+        }
+        queue.submit(
+                1,
+                read("small", 20),
+                new Caller(new Host(), 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, 0, _ -> {}));
+        host.pass();
+        assertThat(events).contains("small");
+        KnownIssue.shows(
+                "grids before it",
+                () -> assertThat(events.indexOf("small")).as("grids before it").isLessThan(2));
     }
 
     @Test

@@ -1,13 +1,15 @@
 package dev.meander.client.internal.feed;
 
-import com.google.common.collect.Comparators;
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.client.Item;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /**
  * What is in a watch's area at one time of the history. A search gives the rows, each as it was at some moment. The records from before
@@ -26,6 +28,9 @@ final class Listing {
 
     private long bytes;
 
+    /** Beyond one for each name. */
+    private int surplusRows;
+
     Listing(ItemName listed) {
         this.listed = listed;
     }
@@ -35,15 +40,21 @@ final class Listing {
     }
 
     void add(ItemName name, Item item) {
-        if (isToList(name) && rows.put(new Copy(name, item.version()), item) == null) {
-            bytes += Outbox.bytesOf(item);
+        if (isToList(name)) {
+            boolean known = has(name);
+            Item old = rows.put(new Copy(name, item.version()), item);
+            bytes += Outbox.bytesOf(item) - (old == null ? 0 : Outbox.bytesOf(old));
+            surplusRows += known && old == null ? 1 : 0;
         }
     }
 
     /** The record has the row. */
     void remove(SharedRecord record) {
         Item item = rows.remove(new Copy(record.name(), Rows.version(record.row, 0)));
-        bytes -= item == null ? 0 : Outbox.bytesOf(item);
+        if (item != null) {
+            bytes -= Outbox.bytesOf(item);
+            surplusRows -= has(record.name()) ? 1 : 0;
+        }
     }
 
     long bytes() {
@@ -52,11 +63,22 @@ final class Listing {
 
     /** False while an item has two rows, from a move that began before the watch did. */
     boolean isSettled() {
-        return Comparators.isInStrictOrder(rows.keySet(), Comparator.comparing(Copy::name));
+        return surplusRows == 0;
     }
 
-    /** In the order of their names. */
-    void forEach(BiConsumer<ItemName, Item> action) {
-        rows.forEach((copy, item) -> action.accept(copy.name, item));
+    /** Takes out the row of the first name. */
+    <T> T takeFirst(BiFunction<ItemName, Item, T> as) {
+        Map.Entry<Copy, Item> row = requireNonNull(rows.pollFirstEntry());
+        bytes -= Outbox.bytesOf(row.getValue());
+        return as.apply(row.getKey().name, row.getValue());
+    }
+
+    boolean isEmpty() {
+        return rows.isEmpty();
+    }
+
+    private boolean has(ItemName name) {
+        Copy next = rows.ceilingKey(new Copy(name, Long.MIN_VALUE));
+        return next != null && next.name.equals(name);
     }
 }

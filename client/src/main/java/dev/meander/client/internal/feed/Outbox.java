@@ -11,14 +11,18 @@ import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.ArraySpace;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +61,25 @@ final class Outbox {
             return large.size() > 1 && bytes > options.maxAnswerBytes() / 2;
         }
 
+        /** The last quarter cannot wait for a caller to prove stalled: those who have not read for longest give way. */
+        private void leaveRoom(ClientOptions options) {
+            while (isOver(options) && bytes > options.maxAnswerBytes() / 4 * 3) {
+                Optional<Outbox> slowest = large.stream()
+                        .filter(outbox -> !outbox.pages.isAwaited() && !outbox.scope.hasEnded())
+                        .min(Comparator.comparingLong(Outbox::lastPageNanos));
+                if (slowest.isEmpty()) {
+                    return;
+                }
+                end(slowest.get());
+            }
+        }
+
+        private static void end(Outbox outbox) {
+            outbox.scope.fail(Errors.onLoop(
+                    ErrorCode.OVERLOADED,
+                    "the watch was not being read, and others need its memory (maxAnswerBytes); resume it"));
+        }
+
         private void check(Loop loop, ClientOptions options) {
             if (checking || !isOver(options)) {
                 return;
@@ -66,10 +89,7 @@ final class Outbox {
                 checking = false;
                 for (Outbox outbox : List.copyOf(large)) {
                     if (isOver(options) && loop.nanos() - outbox.lastPageNanos > STALL_NANOS) {
-                        outbox.scope.fail(
-                                Errors.onLoop(
-                                        ErrorCode.OVERLOADED,
-                                        "the watch was not being read, and others need its memory (maxAnswerBytes); resume it"));
+                        end(outbox);
                     }
                 }
                 check(loop, options);
@@ -83,6 +103,13 @@ final class Outbox {
     private final Deque<WatchEvent> events = new ArrayDeque<>(0);
     private long bytes;
     private long lastPageNanos;
+    private @Nullable Enters enters;
+
+    /** How many of the events come before the {@link #enters}. */
+    private int eventsBefore;
+
+    /** First items, each of which becomes an event only for its page. All at once would hold up the other watches. */
+    private record Enters(Listing rows, BiFunction<ItemName, Item, WatchEvent> asEvent) {}
 
     Outbox(Scope scope, PageQueue<WatchPage> pages, Budget budget) {
         this.scope = scope;
@@ -94,6 +121,8 @@ final class Outbox {
                 WatchEvent event = events.remove();
                 count(events.peek(), event, -1);
             }
+            enters = null;
+            count(-bytes);
         });
     }
 
@@ -107,6 +136,20 @@ final class Outbox {
             events.add(event);
             budget.check(scope.cluster.loop, scope.options);
         }
+    }
+
+    /** Takes the rows over. At most once. */
+    void add(Listing rows, BiFunction<ItemName, Item, WatchEvent> asEvent) {
+        if (!scope.hasEnded() && !rows.isEmpty()) {
+            enters = new Enters(rows, asEvent);
+            eventsBefore = events.size();
+            count(rows.bytes());
+        }
+    }
+
+    /** So that the client's other calls have room at any moment. That may end this watch or others. */
+    void leaveRoom() {
+        budget.leaveRoom(scope.options);
     }
 
     /** Its share of what all outboxes take. */
@@ -132,9 +175,8 @@ final class Outbox {
             return;
         }
         List<WatchEvent> page = new ArrayList<>();
-        for (long size = 0; size < PAGE_BYTES && !events.isEmpty(); ) {
-            WatchEvent event = events.remove();
-            count(events.peek(), event, -1);
+        for (long size = 0; size < PAGE_BYTES && !isEmpty(); ) {
+            WatchEvent event = takeFirst();
             size += bytesOf(event.item());
             page.add(event);
         }
@@ -146,6 +188,21 @@ final class Outbox {
         if (isEmpty() && pages.isAwaited()) {
             give(List.of(), cursor.get());
         }
+    }
+
+    private WatchEvent takeFirst() {
+        Enters first = enters;
+        if (first != null && eventsBefore == 0) {
+            long before = first.rows.bytes();
+            WatchEvent enter = first.rows.takeFirst(first.asEvent);
+            count(first.rows.bytes() - before);
+            enters = first.rows.isEmpty() ? null : first;
+            return enter;
+        }
+        eventsBefore = Math.max(0, eventsBefore - 1);
+        WatchEvent event = events.remove();
+        count(events.peek(), event, -1);
+        return event;
     }
 
     /** The enters of one put share their item, however many fences it is in. */

@@ -148,6 +148,7 @@ final class Subscription {
     void deliver(long nowNanos) {
         if (!outbox.isEmpty()) {
             outbox.flush();
+            outbox.leaveRoom();
             countMemory();
         } else if (goal == 0 && nowNanos - outbox.lastPageNanos() > QUIET_NANOS) {
             moveTo(time);
@@ -166,9 +167,10 @@ final class Subscription {
         } else if (hasEndedMoves() && (rows == null || rows.isSettled())) {
             moveTo(time);
             if (rows != null) {
-                rows.forEach((name, item) -> {
-                    position.getWatchBuilder().setListed(name.toWire());
-                    give(WatchEvent.Type.ENTER, null, item);
+                FeedPosition.Builder at = position.clone();
+                outbox.add(rows, (name, item) -> {
+                    at.getWatchBuilder().setListed(name.toWire());
+                    return eventOf(WatchEvent.Type.ENTER, null, item, FeedCursor.text(at.build()));
                 });
             }
             listing = null;
@@ -217,13 +219,13 @@ final class Subscription {
                     fence,
                     cursor()));
         } else {
-            give(type, fence, record.item());
+            outbox.add(eventOf(type, fence, record.item(), cursor()));
         }
     }
 
-    private void give(WatchEvent.Type type, @Nullable String fence, Item item) {
+    private WatchEvent eventOf(WatchEvent.Type type, @Nullable String fence, Item item, String cursor) {
         Item shown = watch.search() == null ? item : watch.search().trimmed(item);
-        outbox.add(new WatchEvent(type, item.layer(), item.id(), item.version(), shown, Op.PUT, fence, cursor()));
+        return new WatchEvent(type, item.layer(), item.id(), item.version(), shown, Op.PUT, fence, cursor);
     }
 
     /** For when it has taken all records up to that time, and no other. */
