@@ -6,4 +6,8 @@
 
 **Cause.** The blocks of 0.5.0 do not say how many bytes each layer has, so each counts as the whole block.
 
-**Open.** It ends once those blocks have aged out. No fix was tried, and it has no test.
+**Fix.** A server reads such blocks and measures their layers before it thins any.
+
+**Cost.** One read of the old history after the upgrade, and after each start until it has aged out. A full history may pass its limit meanwhile.
+
+**Test.** `OldHistoryTest`.

@@ -32,6 +32,9 @@ public final class Block {
     /** By the number of a layer's bit. */
     final int[] layerBytes = new int[Long.SIZE];
 
+    /** 0.5.0 saved no {@link #layerBytes}, so each of its layers counts as the whole block until it is measured. */
+    boolean unmeasured;
+
     /** It holds what was left of thinned blocks, and has their age. */
     boolean remnant;
 
@@ -60,6 +63,16 @@ public final class Block {
         this.remnant = saved.getRemnant();
         Iterator<Integer> sizes = saved.getLayerBytesList().iterator();
         bitsOf(layers).forEach(bit -> layerBytes[bit] = sizes.hasNext() ? sizes.next() : length);
+        this.unmeasured = saved.getLayerBytesCount() == 0 && Long.bitCount(layers) > 1;
+    }
+
+    void measure(byte[] read) {
+        Arrays.fill(layerBytes, 0);
+        HistoryRecord.listOf(read).forEach(this::count);
+    }
+
+    private void count(HistoryRecord record) {
+        layerBytes[Long.numberOfTrailingZeros(record.layerBits())] += record.length();
     }
 
     static IntStream bitsOf(long layers) {
@@ -108,9 +121,8 @@ public final class Block {
         minTime = Math.min(minTime, record.time());
         maxTime = Math.max(maxTime, record.time());
         minVersion = Math.min(minVersion, record.isOfItem() ? record.version() : 0);
-        long bits = record.layerBits();
-        layers |= bits;
-        layerBytes[Long.numberOfTrailingZeros(bits)] += record.length();
+        layers |= record.layerBits();
+        count(record);
     }
 
     boolean isSaved() {

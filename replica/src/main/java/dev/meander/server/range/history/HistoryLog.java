@@ -49,6 +49,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private static final int BLOCKS_WHEN_FULL = 4096;
     private static final int CACHED_BLOCKS = 16;
     private static final int BLOCKS_PER_RETENTION = 16;
+    private static final int MAX_MEASURING_BYTES = 16 << 20;
 
     private final Services services;
     private final Disk disk;
@@ -67,6 +68,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private long openedMillis;
     private long bytes;
     private long cachedBytes;
+    private long measuringBytes;
 
     /** No block that is only on the disk has a later record. */
     private long evictedTime;
@@ -317,7 +319,7 @@ public final class HistoryLog implements RangeHistory.Log {
 
     private void thin(Changes changes) {
         finishThinning(changes);
-        if (thinning != null || bytes <= maxBytes) {
+        if (!measure() || thinning != null || bytes <= maxBytes) {
             return;
         }
         Thinning next = new Thinning(this, blocks, maxBytes, bytes - maxBytes + (long) CACHED_BLOCKS * blockBytes);
@@ -330,6 +332,28 @@ public final class HistoryLog implements RangeHistory.Log {
                 .forEach(next::add);
         thinning = next.spared.isEmpty() ? null : next;
         finishThinning(changes);
+    }
+
+    /** Reads some of the blocks that do not say how large their layers are. True once none is left. */
+    private boolean measure() {
+        if (measuringBytes > 0) {
+            return false;
+        }
+        List<Block> left = blocks.stream().filter(block -> block.unmeasured).toList();
+        for (int i = 0; i < left.size() && measuringBytes < MAX_MEASURING_BYTES; i++) {
+            Block block = left.get(i);
+            block.unmeasured = false;
+            measuringBytes += block.length();
+            Runnable ended = () -> measuringBytes -= block.length();
+            read(
+                    block,
+                    read -> {
+                        block.measure(read);
+                        ended.run();
+                    },
+                    ended);
+        }
+        return left.isEmpty();
     }
 
     private void finishThinning(Changes changes) {
