@@ -9,6 +9,13 @@
 **Fix.** The control range's replies say which servers' ground takes writes. That word on another of the range's servers now disputes the claim, and is sent in small clusters too.
 We did not let every such write wait out an election, since a real loss of the majority would then leave writes with a timeout under 3 s in doubt.
 
-**Left.** Without a control range, or if both other servers have some range that takes no writes, the write is still refused at once.
+**Without a control range,** the write was still refused. So a home whose own replica lacks a majority now also asks the other voters through third servers (`SecondOpinion`). That costs up to four small calls for each range and round.
+No refusal waits for the answer, so a slow relay may still come too late.
+
+**The client had a twin.** It took one replica's word while the two others had been silent for only half a second. A voter that was heard in the last 3 s now disputes that word.
+The test is `aClientDoesNotTakeOneReplicasWordWhileTheOthersHaveOnlyJustFallenSilent`. Neither fix has been run on real processes.
+
+**Left.** In 88 simulated runs a zone of 6 to 24 servers was cut off, killed or stopped, and returned. Two runs failed one write each, on slowed servers within a second of a cut's end.
+The client refused it with over 9 s left, after a returned replica of its home had said "no majority". We guessed that the twin was the cause, but both runs still fail with its fix.
 
 **Test.** `ZoneReturnScenarioTest.aHomeDoesNotTakeItsOwnReplicasWordForALostMajority`.

@@ -15,6 +15,6 @@ all servers in place while all are slow, though a tester saw one step aside for 
 
 **What is left.**
 - A delay that rises to seconds at once can refuse a few writes with "no majority" in its first seconds: 3 of 120 in the simulator. The late server's homes judge the ground by their own slow calls.
-- Only one server of a range steps aside, and none while a quarter of its peers are unfit. So a slow network for a whole zone is not covered.
+- Only one server of a range steps aside, and none while a quarter of its peers are unfit. We took that to leave out a slow network for a whole zone. But in the simulator, with six or nine servers, a delay of 0.3 or 0.7 s failed no call, and one of 1.5 s failed up to two, in its first seconds.
 
 **Test.** `SlowNetworkScenarioTest`. Without the fix, six servers failed 864 calls in 44 s.

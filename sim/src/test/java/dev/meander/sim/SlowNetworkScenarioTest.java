@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.SlowedCluster.Shape;
 import dev.meander.sim.cluster.Machine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,14 +49,33 @@ class SlowNetworkScenarioTest {
         assertThat(slowed.mostAside).as("%s", slowed.report).isZero();
     }
 
-    /** Over 4 s, since a sudden delay begins with a silence. */
+    @Test
+    void callsSucceedBesideAZoneWhosePacketsAreLate() {
+        SlowedCluster slowed = cluster(9);
+        String zone = slowed.cluster.machines.getLast().zone();
+        delay(
+                slowed,
+                slowed.cluster.machines.stream()
+                        .filter(machine -> machine.zone().equals(zone))
+                        .toList(),
+                700);
+
+        assertThat(slowed.run(30, 1)).as("%s", slowed.report).isZero();
+        assertThat(slowed.aside).hasSize(3);
+    }
+
     private static Machine delayOne(SlowedCluster slowed, int lateMs) {
         Machine late = slowed.cluster.machines.getLast();
+        delay(slowed, List.of(late), lateMs);
+        return late;
+    }
+
+    /** Over 4 s, since a sudden delay begins with a silence. */
+    private static void delay(SlowedCluster slowed, List<Machine> late, int lateMs) {
         for (int step = 0; step < STEPS; step++) {
-            slowed.cluster.network.lag(late.computer, lateMs * MILLIS / STEPS);
+            late.forEach(machine -> slowed.cluster.network.lag(machine.computer, lateMs * MILLIS / STEPS));
             slowed.cluster.world.runFor(200 * MILLIS);
         }
-        return late;
     }
 
     private static SlowedCluster cluster(int servers) {

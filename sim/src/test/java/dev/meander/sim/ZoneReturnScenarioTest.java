@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.geo.Key;
+import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.Computer;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that have been cut off still think that their ranges have no majority, as the planner hands them leads again. */
@@ -59,8 +62,9 @@ class ZoneReturnScenarioTest {
     }
 
     /** Links come back one by one. This home has those to its own replicas, and none yet to the ground's other two. */
-    @Test
-    void aHomeDoesNotTakeItsOwnReplicasWordForALostMajority() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aHomeDoesNotTakeItsOwnReplicasWordForALostMajority(boolean withoutControl, boolean ledTheGround) {
         Stage stage = new Stage(1, 9, Map.of());
         Edit edit = Edit.put(bike(0), stage.town.place());
         Key home = bike(0).stored().homeKey();
@@ -74,12 +78,42 @@ class ZoneReturnScenarioTest {
         stage.place(home, all.subList(0, 3));
         stage.place(ground, List.of(returning, all.get(4), all.get(5)));
         stage.lead(home, returning);
+        stage.lead(ground, ledTheGround ? returning : all.get(4));
+        if (withoutControl) {
+            stage.cluster.network.setCensor(message -> message.hasControl() ? Message.getDefaultInstance() : message);
+        }
         Runnable heal = stage.cluster.network.separate(
                 List.of(returning.computer), List.of(all.get(4).computer, all.get(5).computer));
         stage.world.runFor(10 * SECONDS);
 
         assertThat(stage.client.writeNow(edit).error()).isNull();
         assertThat(stage.leader(home)).isSameAs(returning);
+        stage.cluster.network.setCensor(message -> message);
+        heal.run();
+        stage.finish();
+    }
+
+    /** A zone's return keeps the other servers busy, so that they seem down for a moment. */
+    @Test
+    void aClientDoesNotTakeOneReplicasWordWhileTheOthersHaveOnlyJustFallenSilent() {
+        Stage stage = new Stage(1, 3, Map.of());
+        List<Computer> all =
+                stage.cluster.machines.stream().map(machine -> machine.computer).toList();
+        List<Computer> clients = stage.cluster.computers().stream()
+                .filter(computer -> !all.contains(computer))
+                .toList();
+        Runnable heal = stage.cluster.network.separate(all.subList(0, 1), all.subList(1, 3));
+        stage.world.runFor(10 * SECONDS);
+        stage.populate(10);
+        Question search = Question.search(stage.town.whole());
+        assertThat(stage.client.readNow(search).hits()).hasSize(10);
+
+        stage.world.after(2 * SECONDS, stage.cluster.network.separate(clients, all.subList(1, 3)));
+        var _ = stage.client.client.search(Search.circle(48.85, 2.35, 100));
+        stage.world.runFor(SECONDS);
+
+        assertThat(stage.client.writeNow(Edit.put(bike(0), stage.town.place())).error())
+                .isNull();
         heal.run();
         stage.finish();
     }

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Failover;
 import dev.meander.protocol.Ids;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -45,11 +46,18 @@ public final class LeaderSearch {
             }
             if (peer.isDown(now)) {
                 peers.probe(peer);
+                disputed |= !tried.contains(peer) && mayOnlyBeLate(peer, now);
             } else if (!tried.contains(peer) && (leads || next == null)) {
                 next = peer;
             }
         }
         return next;
+    }
+
+    /** No replica misses a majority sooner than this after losing it, so this server's silence is not what it has missed. */
+    private static boolean mayOnlyBeLate(Peer peer, long now) {
+        long heard = Math.max(peer.detector.heardNanos(), peer.callDetector.heardNanos());
+        return now - heard < Failover.UNKNOWN.electionNanos();
     }
 
     /** This node, or a way to it through another server. Null if it seems to be down. */
@@ -95,7 +103,7 @@ public final class LeaderSearch {
         disputed = true;
     }
 
-    /** Whether only replicas that do not lead have called the home unavailable, and another has not. */
+    /** Whether only replicas that do not lead have called the home unavailable, and another has not, or may be about to answer. */
     public boolean isDisputed() {
         return disputed && !leaderRefused;
     }

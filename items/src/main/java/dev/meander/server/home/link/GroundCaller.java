@@ -176,6 +176,11 @@ public final class GroundCaller {
         return crowds.isEmpty() ? 0 : replicas.loadEstimator.entryWaitNanos(crowds.restNanos(name.groundKey(cell)));
     }
 
+    boolean lacksMajorityHere(long range) {
+        Replica replica = replicas.get(range);
+        return replica != null && replica.lacksMajority();
+    }
+
     boolean isCatchingUp() {
         return replicas.loadEstimator.isCatchingUp();
     }

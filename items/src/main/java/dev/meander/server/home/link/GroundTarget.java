@@ -47,6 +47,7 @@ final class GroundTarget implements GroundLink.Waiter {
     private final Services services;
     private final GroundCaller caller;
     private final GroundLeader leader;
+    private final SecondOpinion secondOpinion;
     private final GroundPace pace = new GroundPace();
     private final Admission admission = new Admission();
     private final List<Call> calls = new ArrayList<>();
@@ -75,6 +76,7 @@ final class GroundTarget implements GroundLink.Waiter {
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
         this.services = services;
         this.caller = caller;
+        this.secondOpinion = new SecondOpinion(services, caller);
         this.hint = hint;
         this.key = key;
         this.answeredNanos = services.loop().nanos();
@@ -349,6 +351,9 @@ final class GroundTarget implements GroundLink.Waiter {
     private void sendProbe(long asked) {
         probing = true;
         probedNanos = services.loop().nanos();
+        if (!probes.isEmpty() && caller.lacksMajorityHere(id())) {
+            secondOpinion.seek(hint.getRange().getMembers(), request(key));
+        }
         caller.call(link(asked), request(key), 0, reply -> probed(asked, reply));
     }
 
@@ -385,7 +390,8 @@ final class GroundTarget implements GroundLink.Waiter {
                 failure,
                 services.loop().nanos() - probe.beganNanos
                         > services.map().failover().electionNanos(),
-                caller.isServedElsewhere(hint.getRange().getMembers()));
+                secondOpinion.disputes()
+                        || caller.isServedElsewhere(hint.getRange().getMembers()));
         if (refusal == null) {
             caller.route(probe);
         } else {

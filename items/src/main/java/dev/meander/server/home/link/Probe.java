@@ -35,7 +35,7 @@ final class Probe {
      * Returns why the write must be refused, or null to ask again. One replica's word is not enough: it may be the one
      * that is cut off, and a detour may yet reach the leader. It is {@code overdue} once it has waited out an election.
      *
-     * @param servedElsewhere another of the range's servers has lately told the control range that it takes writes
+     * @param servedElsewhere another of the range's servers has lately said otherwise, at second hand
      */
     @Nullable
     Failure failed(RangeHint hint, long asked, Failure failure, boolean overdue, boolean servedElsewhere) {
