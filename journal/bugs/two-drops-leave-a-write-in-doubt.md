@@ -31,3 +31,6 @@ answers that the stamp is void (`LayerCuts.voids`). The client then stamps the w
 **Cost.** Two fields in a cut, from cluster version 4. Drops in quick succession keep more receipts.
 
 **Test.** `DropScenarioTest.aWriteInDoubtIsSavedAfterTwoDropsInARow`, which was an expected failure. `HomeDropTest` shows that a write whose receipt was cleared is never called void.
+
+**A lead that failed.** A model reviewing the fix asked whether a write that was applied before a drop can be called void, and so be applied twice. It cannot: a receipt outlasts its stamp, and a home says void only if no cut has cleared
+receipts past that stamp. `HomeDropTest.noWriteIsBothAppliedAndCalledVoid` tries 5,000 writes amid drops, and `DropScenarioTest.aWriteInDoubtThatWasAppliedBeforeTwoDropsIsNotAppliedAgain` adds the client.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
@@ -358,6 +359,54 @@ class BulkInsertScenarioTest {
         long began = stage.world.now();
         assertThat(loadOne(stage).saved()).isFalse();
         assertThat(stage.world.now() - began).as("the time taken").isLessThan(7 * World.SECONDS / 2);
+    }
+
+    /** The insert takes effect at once, and is in doubt for a while. The client stalls as the receipt comes, and then has the item that exists to write singly. */
+    @Test
+    void aLoadWhoseTimeRunsOutCallsNoSavedWriteRefused() {
+        Stage stage = new Stage(1, 3, Map.of());
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(300)));
+        Set<String> seen = new HashSet<>();
+        for (int round = 0; round < 50; round++) {
+            String layer = "l" + round;
+            List<Write> puts = IntStream.range(0, 20)
+                    .mapToObj(i -> Write.put(layer, "i" + i, 1, 2, new byte[1]))
+                    .toList();
+            DropScenarios.call(stage, client -> client.write(Write.put(layer, "i0", 1, 2, new byte[0])))
+                    .join();
+            long doubtsEnd = stage.world.now() + (round % 10) * 40 * MILLIS;
+            long stall = (round / 10) * 100 * MILLIS;
+            stage.cluster.network.setCensor(message -> message.hasInsertReply() && stage.world.now() < doubtsEnd
+                    ? message.toBuilder()
+                            .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "not led here"))
+                            .build()
+                    : message);
+            Runnable untap = stage.cluster.network.tap((_, _, message) -> {
+                if (message.hasInsertReply() && stage.world.now() >= doubtsEnd) {
+                    hasty.loop.pause();
+                    stage.world.after(1 + stall, hasty.loop::resume);
+                }
+            });
+            var load = DropScenarios.begin(hasty, client -> client.load(puts));
+            stage.world.runFor(SECONDS);
+            untap.run();
+
+            for (int i = 0; i < puts.size(); i++) {
+                MeanderException error = load.isCompletedExceptionally()
+                        ? (MeanderException) load.exceptionNow()
+                        : load.resultNow().get(i).error();
+                String id = "i" + i;
+                boolean stored = DropScenarios.call(stage, client -> client.get(layer, id))
+                        .join()
+                        .filter(item -> item.value().length == 1)
+                        .isPresent();
+                seen.add(
+                        error != null && error.code() == ErrorCode.OUTCOME_UNKNOWN
+                                ? "unknown"
+                                : (error == null ? "saved" : "refused") + (stored ? ", stored" : ", not stored"));
+            }
+        }
+        assertThat(seen).containsExactlyInAnyOrder("unknown", "saved, stored", "refused, not stored");
     }
 
     private static Outcome loadOne(Stage stage) {

@@ -223,11 +223,12 @@ class ColdStartScenarioTest {
         }
     }
 
-    @Test
-    void aLoadingServerLeavesNoWriteToDeadGroundInDoubt() {
+    /** Before cluster version 4, no home hands a write back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadingServerLeavesNoWriteToDeadGroundInDoubt(boolean handsBack) {
         Stage stage = new Stage(1, 6, Map.of());
-        // As before cluster version 4, where no home hands a write back.
-        stage.cluster.network.setCensor(message -> message.hasWrite()
+        stage.cluster.network.setCensor(message -> message.hasWrite() && !handsBack
                 ? message.toBuilder()
                         .setWrite(message.getWrite().toBuilder().clearPatienceMs())
                         .build()

@@ -105,6 +105,32 @@ class DropScenarioTest extends DropScenarios {
         assertThat(putInDoubtBeside(2).join().saved()).isTrue();
     }
 
+    /** Sent again under a new stamp, it would bring its item back. Its retries get through only after both drops. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 3000})
+    void aWriteInDoubtThatWasAppliedBeforeTwoDropsIsNotAppliedAgain(int millisBefore) {
+        Stage stage = withGroundApart();
+        SimClient dropper = stage.cluster.addClient(options -> options);
+        stage.cluster.network.setCensor(message -> message.hasWriteReply()
+                ? message.toBuilder()
+                        .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "not led here"))
+                        .clearWriteReply()
+                        .build()
+                : message);
+        CompletableFuture<Outcome> put = begin(stage.client, client -> client.write(put(1)));
+        stage.world.runFor(millisBefore * MILLIS);
+        for (int drop = 0; drop < 2; drop++) {
+            stage.await(begin(dropper, client -> client.dropLayer("bikes")));
+            stage.world.runFor(1500 * MILLIS);
+        }
+        withoutPlanner(stage);
+        stage.cluster.await("the put", 10, put::isDone);
+
+        assertThat(put.isCompletedExceptionally() ? ((MeanderException) put.exceptionNow()).code() : null)
+                .isEqualTo(millisBefore < 2000 ? null : ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(bikes(stage)).isEmpty();
+    }
+
     /** The put's first tries are answered as by a leader that hands over. Any second drop is called 2.5 s later. */
     private CompletableFuture<Outcome> putInDoubtBeside(int drops) {
         Stage stage = withGroundApart();

@@ -22,7 +22,11 @@ import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A home's part in a drop, with steps and writes that come late or twice. */
@@ -112,11 +116,53 @@ class HomeDropTest {
         assertThat(repeat.getVoided()).isFalse();
     }
 
+    /** Its client would send it again under a new stamp. Writes come late and twice, amid drops, with stamps on both sides of the clock. */
+    @Test
+    void noWriteIsBothAppliedAndCalledVoid() {
+        Random random = new Random(1);
+        List<Write.Builder> sent = new ArrayList<>();
+        Set<Write> applied = new HashSet<>();
+        Set<Write> voided = new HashSet<>();
+        for (long now = 100 * SECOND; sent.size() < 5000; now += random.nextInt(3) * SECOND / 2 + 1000) {
+            long stamp = now + random.nextInt(-8, 8) * SECOND / 2;
+            sent.add(write(random.nextInt(1, 30), stamp)
+                    .setOutranksDoubt(stamp > now)
+                    .setStampedAt(stamp > now ? now : 0));
+            for (int i = 0; i < 3; i++) {
+                Write.Builder write = sent.get(Math.max(0, sent.size() - 1 - random.nextInt(20)));
+                Decision decision = apply(
+                        HomeBatch.newBuilder().addWrites(write).addCells(5).setClock(now));
+                if (decision.pending() != null) {
+                    applied.add(write.build());
+                    finish(decision);
+                } else if (decision.result().getVoided()) {
+                    voided.add(write.build());
+                }
+            }
+            if (random.nextInt(4) == 0) {
+                dropAt(now, now - random.nextInt(3) * SECOND / 2, now, Math.max(now, home.highestVersion() + 1));
+            }
+            long forget = now - random.nextInt(6, 20) * SECOND;
+            home.apply(Command.newBuilder().setForget(forget).build(), new Changes());
+        }
+
+        assertThat(applied).hasSizeGreaterThan(100);
+        assertThat(voided).hasSizeGreaterThan(100).doesNotContainAnyElementsOf(applied);
+    }
+
     private void dropAt(long run, long called, long cleared) {
+        dropAt(run, called, cleared, CUT);
+    }
+
+    private void dropAt(long run, long called, long cleared, long cut) {
         Drop drop = DROP.toBuilder().setId(run).setStamp(called).build();
         List.of(DropStep.Kind.CLOSE, DropStep.Kind.CUT, DropStep.Kind.CLEAR)
-                .forEach(kind -> take(
-                        step(kind).setDrop(drop).setRun(run).setClock(cleared).setLeavesRows(true)));
+                .forEach(kind -> take(step(kind)
+                        .setVersion(kind == DropStep.Kind.CLOSE ? 0 : cut)
+                        .setDrop(drop)
+                        .setRun(run)
+                        .setClock(cleared)
+                        .setLeavesRows(true)));
     }
 
     @Test
