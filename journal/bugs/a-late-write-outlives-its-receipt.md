@@ -20,6 +20,10 @@ the later descriptor. So the refusal tells the epoch.
 
 **What it left out.** Servers no longer take clients of 0.4.0, and [drops have their own rule](a-late-drop-after-the-clock-went-back.md).
 
-**Open: two recoveries of one epoch.** `aLateCopyIsRefusedByAnotherRecoveryOfTheSameEpoch` shows it, as a known issue. A real request dies with the server that it was sent to (`NettyRuntimeTest.theRestOfAnEarlierLinkIsNotServed`),
-so all disks would also have to go back within one call's timeout. Random bits in the epoch were rejected, since a generation has only seven to spare. A fix was begun and not finished: a founded home gets a random number
-in its descriptor, which its parts inherit, and a write names that in place of the epoch.
+**Two recoveries of one epoch.** A model found this by reading, and the simulator then showed it: all disks go back twice, and both recoveries come in the same second of a clock that went back too.
+Random bits in the epoch were rejected, since a generation has only seven to spare. A founded home now has its recovery's random number in its descriptor (`founding`), and a write names that in place of the epoch.
+
+The parts of a split inherit it. The first draft let a merge keep the left range's, which a late write for the right one's keys may name. A merge now keeps the later recovery's, as it does the epoch.
+
+It costs nine bytes a write in such a home, and takes cluster version 4. Clients of 0.5.0 still name the epoch, and have only its protection. The tests are `aLateCopyIsRefusedByAnotherRecoveryOfTheSameEpoch`
+and `ReconfigurationTest`'s `keepTheFoundingOfTheLaterRecovery`.

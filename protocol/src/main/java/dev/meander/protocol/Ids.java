@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import dev.meander.wire.RangeDescriptor;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +17,21 @@ public final class Ids {
 
     public static long epochOf(long generation) {
         return generation >>> COUNT_BITS;
+    }
+
+    /** What a write names, so that no other founding of its home takes a late copy of it. */
+    public static long foundingOf(RangeDescriptor home) {
+        return home.getFounding() != 0 ? home.getFounding() : epochOf(home.getGeneration());
+    }
+
+    /** A client of 0.5.0 names only the epoch. */
+    public static boolean namesFounding(long named, RangeDescriptor home) {
+        return named == foundingOf(home) || named == epochOf(home.getGeneration());
+    }
+
+    /** Of the homes that this run of a recovery founds. It is as random as the run's id, and above every epoch. */
+    public static long founding(long run) {
+        return 1L << 62 | run;
     }
 
     public static long firstGeneration(long epoch) {

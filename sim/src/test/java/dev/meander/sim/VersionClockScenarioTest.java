@@ -17,7 +17,6 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -251,13 +250,11 @@ class VersionClockScenarioTest {
             stage.world.runFor(5 * SECONDS);
         }
 
-        KnownIssue.shows(
-                "the version after the copy",
-                () -> assertThat(await(stage, client.get(bike(0).layer(), bike(0).id()))
-                                .orElseThrow()
-                                .version())
-                        .as("the version after the copy")
-                        .isEqualTo(latest));
+        assertThat(await(stage, client.get(bike(0).layer(), bike(0).id()))
+                        .orElseThrow()
+                        .version())
+                .as("the version after the copy")
+                .isEqualTo(latest);
     }
 
     /** Gives the epoch. */

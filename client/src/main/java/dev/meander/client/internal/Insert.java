@@ -87,8 +87,7 @@ final class Insert {
                         .setStamp(stamp)
                         .setDoubt(scope.cluster.peers.stamps.highestWriteDoubt(names))
                         .setRestore(first.version)
-                        .setHomeEpoch(
-                                home == null ? 0 : Ids.epochOf(home.range().getGeneration())),
+                        .setHomeEpoch(home == null ? 0 : Ids.foundingOf(home.range())),
                 done);
     }
 

@@ -126,6 +126,8 @@ public final class RangeMerge {
                 right.getFrozenInto() == left.getId() && right.getFrozenAt() == left.getGeneration(),
                 "range %s is not frozen for this merge",
                 right.getId());
+        // A late write for the keys of the later recovery may name the other range's founding.
+        RangeDescriptor later = right.getGeneration() > left.getGeneration() ? right : left;
         RangeDescriptor highest = left.toBuilder()
                 .setRetentionMs(Math.max(left.getRetentionMs(), right.getRetentionMs()))
                 .build();
@@ -136,6 +138,7 @@ public final class RangeMerge {
                                 .setEndCell(right.getSpan().getEndCell())
                                 .setEndHash(right.getSpan().getEndHash()))
                         .setGeneration(Ids.mergedGeneration(left.getGeneration(), right.getGeneration()))
+                        .setFounding(later.getFounding())
                         .setSplits(left.getSplits() + right.getSplits())
                         .setMoves(left.getMoves() + right.getMoves())
                         .setMerges(left.getMerges() + right.getMerges() + 1))

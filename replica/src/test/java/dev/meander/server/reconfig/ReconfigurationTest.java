@@ -144,6 +144,26 @@ class ReconfigurationTest {
         }
 
         @Test
+        void keepTheFoundingOfTheLaterRecovery() {
+            for (long epoch : new long[] {1, 3}) {
+                RangeDescriptor one = LEFT.toBuilder()
+                        .setGeneration(Ids.firstGeneration(2))
+                        .setFounding(2)
+                        .build();
+                RangeDescriptor other = RIGHT.toBuilder()
+                        .setGeneration(Ids.firstGeneration(epoch))
+                        .setFounding(epoch)
+                        .build();
+                RangeDescriptor merging = after(one, RangeMerge.begin(one, other));
+                RangeDescriptor still = after(other, RangeMerge.answer(other, signal(merging, other)));
+
+                Step step = RangeMerge.next(merging, new Facts(still, Set.of(1L, 2L, 3L), false));
+
+                assertThat(after(merging, step).getFounding()).isEqualTo(Math.max(2, epoch));
+            }
+        }
+
+        @Test
         void endOnlyOnceTheRightRangeHasThawed() {
             RangeDescriptor thawed = after(frozen, RangeMerge.answer(frozen, thaw));
 

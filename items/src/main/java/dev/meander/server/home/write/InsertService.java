@@ -158,7 +158,7 @@ public final class InsertService {
         HomeLeader leader = home == null ? null : writes.leaderOf(home);
         if (home == null || leader == null) {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
-        } else if (items.request.getHomeEpoch() != Ids.epochOf(home.descriptor().getGeneration())) {
+        } else if (!Ids.namesFounding(items.request.getHomeEpoch(), home.descriptor())) {
             Failure stale =
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));

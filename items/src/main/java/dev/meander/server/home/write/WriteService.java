@@ -24,6 +24,7 @@ import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.wire.Failure;
+import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
@@ -84,9 +85,9 @@ public final class WriteService {
                 outcomes.set(i, HomeLeader.failed(home == null ? replicas.notHere(name.homeKey()) : home.notLeader()));
                 continue;
             }
-            long epoch = Ids.epochOf(requireNonNull(home).descriptor().getGeneration());
-            if (i < request.getHomeEpochsCount() && request.getHomeEpochs(i) != epoch) {
-                outcomes.set(i, fromOtherEpoch(home, epoch));
+            RangeDescriptor range = requireNonNull(home).descriptor();
+            if (i < request.getHomeEpochsCount() && !Ids.namesFounding(request.getHomeEpochs(i), range)) {
+                outcomes.set(i, fromOtherFounding(home));
                 continue;
             }
             int position = i;
@@ -121,11 +122,11 @@ public final class WriteService {
                 : ImmutableSet.copyOf(Iterables.limit(request.getGrantLayersList(), RequestLimits.MAX_LAYERS));
     }
 
-    private static WriteResult fromOtherEpoch(Replica home, long epoch) {
+    private static WriteResult fromOtherFounding(Replica home) {
         Failure stale = Wire.failure(Failure.Code.STALE_STAMP, "the write's home has been recovered since it was sent");
         return WriteResult.newBuilder()
                 .setFailure(stale.toBuilder().addHints(home.hint()))
-                .setHomeEpoch(epoch)
+                .setHomeEpoch(Ids.foundingOf(home.descriptor()))
                 .build();
     }
 

@@ -150,6 +150,9 @@ final class Founder {
             range.setRevived(true).setHeldBy(session.run).addAllFormerNodes(former.getFormerNodesList());
             Wire.replicas(former.getMembers()).forEach(member -> range.addFormerNodes(Ids.nodeOf(member)));
         }
+        if (Span.HOMES.overlaps(revival.span()) && session.version >= Protocol.SINCE_0_6) {
+            range.setFounding(Ids.founding(session.run));
+        }
         if (Wire.span(former).start().equals(revival.span().start())) {
             range.setSplits(former.getSplits()).setMerges(former.getMerges()).setMoves(former.getMoves());
         }
