@@ -15,7 +15,6 @@ No refusal waits for the answer, so a slow relay may still come too late.
 **The client had a twin.** It took one replica's word while the two others had been silent for only half a second. A voter that was heard in the last 3 s now disputes that word.
 The test is `aClientDoesNotTakeOneReplicasWordWhileTheOthersHaveOnlyJustFallenSilent`. Neither fix has been run on real processes.
 
-**Left.** In 88 simulated runs a zone of 6 to 24 servers was cut off, killed or stopped, and returned. Two runs failed one write each, on slowed servers within a second of a cut's end.
-The client refused it with over 9 s left, after a returned replica of its home had said "no majority". We guessed that the twin was the cause, but both runs still fail with its fix.
+**A further refusal** had [another cause](a-reply-lost-the-hint-of-a-refusal.md). We had guessed that it was the twin.
 
 **Test.** `ZoneReturnScenarioTest.aHomeDoesNotTakeItsOwnReplicasWordForALostMajority`.

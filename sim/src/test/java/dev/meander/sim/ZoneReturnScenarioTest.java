@@ -18,7 +18,7 @@ import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,9 +93,10 @@ class ZoneReturnScenarioTest {
         stage.finish();
     }
 
-    /** A zone's return keeps the other servers busy, so that they seem down for a moment. */
-    @Test
-    void aClientDoesNotTakeOneReplicasWordWhileTheOthersHaveOnlyJustFallenSilent() {
+    /** A zone's return keeps the other servers busy, so that they seem down for a moment. Several writes of a home share a reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void aClientDoesNotTakeOneReplicasWordWhileTheOthersHaveOnlyJustFallenSilent(int writes) {
         Stage stage = new Stage(1, 3, Map.of());
         List<Computer> all =
                 stage.cluster.machines.stream().map(machine -> machine.computer).toList();
@@ -112,8 +113,15 @@ class ZoneReturnScenarioTest {
         var _ = stage.client.client.search(Search.circle(48.85, 2.35, 100));
         stage.world.runFor(SECONDS);
 
-        assertThat(stage.client.writeNow(Edit.put(bike(0), stage.town.place())).error())
-                .isNull();
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.write(
+                IntStream.range(0, writes)
+                        .mapToObj(number -> Edit.put(bike(number), stage.town.place()))
+                        .toList(),
+                outcomes::addAll);
+        stage.cluster.await("the outcomes", 11, () -> outcomes.size() == writes);
+
+        assertThat(outcomes).extracting(Outcome::error).containsOnlyNulls();
         heal.run();
         stage.finish();
     }

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.WriteReply;
@@ -63,7 +64,7 @@ final class WriteReplies {
 
         void set(int position, WriteResult result) {
             services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
-            results[position] = result.getFailure().getHintsCount() == 0 ? result : withoutRepeatedHint(result);
+            results[position] = mayLackHint(result.getFailure()) ? withoutRepeatedHint(result) : result;
             countDown();
             if (missing > 0 && tag != 0 && !result.hasFailure()) {
                 reportSoon(position);
@@ -102,6 +103,11 @@ final class WriteReplies {
                 unreported = null;
                 caller.sendEarly(Message.newBuilder().setWritesSaved(saved));
             }
+        }
+
+        /** Without its hint, a client takes "unavailable" for the word of the home's leader, which is final. */
+        private static boolean mayLackHint(Failure failure) {
+            return failure.getHintsCount() > 0 && failure.getCode() != Failure.Code.UNAVAILABLE;
         }
 
         /** A hint is larger than most writes, and one copy in a reply is enough. */
