@@ -76,7 +76,7 @@ final class GroundTarget implements GroundLink.Waiter {
     GroundTarget(Services services, GroundCaller caller, RangeHint hint, Key key) {
         this.services = services;
         this.caller = caller;
-        this.secondOpinion = new SecondOpinion(services, caller);
+        this.secondOpinion = new SecondOpinion(services, caller::relaysTo);
         this.hint = hint;
         this.key = key;
         this.answeredNanos = services.loop().nanos();

@@ -9,6 +9,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepRequest;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Asks a range's other voters, through third servers, when this server's own replica finds no majority. That replica and
@@ -21,13 +22,13 @@ final class SecondOpinion {
     private static final long HOLDS_NANOS = 2 * ASK_NANOS;
 
     private final Services services;
-    private final GroundCaller caller;
+    private final BiFunction<Long, Members, List<Long>> relaysTo;
     private long askedNanos = Long.MIN_VALUE / 2;
     private long disputedNanos = Long.MIN_VALUE / 2;
 
-    SecondOpinion(Services services, GroundCaller caller) {
+    SecondOpinion(Services services, BiFunction<Long, Members, List<Long>> relaysTo) {
         this.services = services;
-        this.caller = caller;
+        this.relaysTo = relaysTo;
     }
 
     /** Whether another voter has just seen no want of a majority. */
@@ -46,7 +47,7 @@ final class SecondOpinion {
                 .filter(node -> node != services.node())
                 .toList();
         for (long voter : others) {
-            for (long relay : caller.relaysTo(voter, range)) {
+            for (long relay : relaysTo.apply(voter, range)) {
                 String address = services.addressOf(relay);
                 if (address != null && !others.contains(relay)) {
                     Relayed.call(

@@ -278,7 +278,8 @@ final class ItemWrite implements GroundCaller.Sender {
     Failure reserveReceipt() {
         Growth growth =
                 home.state().ledger().growth(row, write(), home.services.clock().now());
-        Failure refusal = home.receipts.reserve(requireNonNull(request), growth);
+        Failure refusal =
+                home.receipts.reserve(name.layer(), requireNonNull(request).granted(), growth);
         reserved = refusal == null ? growth : Growth.NONE;
         return refusal;
     }

@@ -32,18 +32,18 @@ final class ReceiptRoom {
 
     /** Null if it is reserved, and then it must be released. The layers of a grant have one share between them. */
     @Nullable
-    Failure reserve(HomeLeader.Request request, Growth growth) {
+    Failure reserve(String layer, Set<String> granted, Growth growth) {
         if (growth.equals(Growth.NONE)) {
             return null;
         }
-        Set<String> layers = Sets.union(request.granted(), Set.of(request.name().layer()));
+        Set<String> layers = Sets.union(granted, Set.of(layer));
         long ahead = reservedAhead + growth.ahead();
         if (growth.ahead() > 0
                 && (ledger.aheadBytes() + ahead > MAX_AHEAD_BYTES
                         || layers.stream().mapToLong(ledger::aheadBytes).sum() + ahead > MAX_AHEAD_BYTES_OF_LAYER)) {
             return refusal("too many writes have stamps that are ahead of the servers' clock");
         }
-        if (growth.bulky() > 0 && !budget.reserveReceipts(request.name().layer(), layers, growth.bulky())) {
+        if (growth.bulky() > 0 && !budget.reserveReceipts(layer, layers, growth.bulky())) {
             return refusal("the server has no room for more receipts of items that many clients have lately written");
         }
         reservedAhead = ahead;
