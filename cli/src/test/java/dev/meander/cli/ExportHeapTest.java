@@ -7,17 +7,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportHeapTest {
     private static final int ITEMS = 300_000;
 
-    @Test
-    void smallItemsThatWaitForASlowReaderFitInASmallHeap(@TempDir Path dir) throws IOException, InterruptedException {
-        StringBuilder rows = new StringBuilder("id,lat,lon\n");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 16})
+    void smallItemsThatWaitForASlowReaderFitInASmallHeap(int fields, @TempDir Path dir)
+            throws IOException, InterruptedException {
+        StringBuilder rows = new StringBuilder("id,lat,lon,fields\n");
+        String cell = IntStream.range(0, fields)
+                .mapToObj(i -> "\"\"" + (char) ('a' + i) + "\"\":1")
+                .collect(Collectors.joining(",", "\"{", "}\""));
         for (int i = 0; i < ITEMS; i++) {
-            rows.append("i" + i + "," + i % 80 + "." + i % 997 + "," + i % 170 + "." + i % 991 + "\n");
+            rows.append("i" + i + "," + i % 80 + "." + i % 997 + "," + i % 170 + "." + i % 991 + "," + cell + "\n");
         }
         Path cluster = dir.resolve("cluster");
         Run.meander("cluster", "start", "--dir", cluster, "--nodes", 1, "--port", 0)

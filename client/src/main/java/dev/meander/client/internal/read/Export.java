@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class Export {
     /** A page from the disk starts with a block of each run, which should be the lesser part of its work. */
     private static final int SEARCH_PAGES_PER_PAGE = 4;
 
-    /** The smallest rows take up to so many times their bytes once they are items. */
+    /** The smallest rows take up to so many times their bytes while they wait in an {@link ItemPage}. */
     private static final int GROWTH = 4;
 
     private static final int LEAST_PAGE_BYTES = 32 << 10;
@@ -167,7 +168,7 @@ public final class Export {
     }
 
     private void give(ByteString rows, Baseline baseline, GivenNames given) {
-        List<Item> items = new ArrayList<>();
+        List<Supplier<Item>> items = new ArrayList<>();
         RowPage.forEach(rows, (name, row) -> {
             if (Rows.version(row, 0) <= baseline.versionAt(name.homeKey()) && isWanted(name)) {
                 try {
@@ -175,11 +176,12 @@ public final class Export {
                 } catch (IOException e) {
                     fail(e);
                 }
-                items.add(StoredRows.item(name, row, baseline.millisAt(name.homeKey())));
+                long millis = baseline.millisAt(name.homeKey());
+                items.add(() -> StoredRows.item(name, row, millis));
             }
         });
         if (!items.isEmpty()) {
-            pages.add(items);
+            pages.add(new ItemPage(items));
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,11 +156,11 @@ final class HomeWalk {
         scope.renew();
         LongSupplier time = ExportTime.of(scope, reply);
         Set<ItemName> arriving = new HashSet<>();
-        List<Item> items = new ArrayList<>();
+        List<Supplier<Item>> items = new ArrayList<>();
         for (WireItem item : reply.getArrivingList()) {
             ItemName name = ItemName.of(item.getName());
             if (isWanted(name, rest) && arriving.add(name)) {
-                items.add(Get.item(name, item, time));
+                items.add(undecoded(name, item, time));
             }
         }
         Fetch fetch = new PageFetch(time);
@@ -170,7 +171,7 @@ final class HomeWalk {
             }
         }
         if (!items.isEmpty()) {
-            pages.add(items);
+            pages.add(new ItemPage(items));
         }
         fetches.add(fetch);
         locates--;
@@ -178,12 +179,17 @@ final class HomeWalk {
         advance();
     }
 
+    private static Supplier<Item> undecoded(ItemName name, WireItem item, LongSupplier time) {
+        long millis = time.getAsLong();
+        return () -> Get.item(name, item, () -> millis);
+    }
+
     private boolean isWanted(ItemName name, Rest rest) {
         return rest.span.contains(name.homeKey()) && wanted.test(name) && (walked == null || !walked.contains(name));
     }
 
     private final class PageFetch extends Fetch {
-        private List<Item> items = new ArrayList<>();
+        private List<Supplier<Item>> items = new ArrayList<>();
 
         private final LongSupplier time;
 
@@ -196,7 +202,7 @@ final class HomeWalk {
         boolean settle(Want want, Fetched fetched) {
             WireItem item = itemOf(want, fetched, true);
             if (item != null) {
-                items.add(Get.item(want.name, item, time));
+                items.add(undecoded(want.name, item, time));
             } else {
                 moved.add(new Moved(want.name, time));
             }
@@ -206,7 +212,7 @@ final class HomeWalk {
         @Override
         void replyDone(Message reply) {
             if (!items.isEmpty()) {
-                List<Item> page = items;
+                List<Item> page = new ItemPage(items);
                 items = new ArrayList<>();
                 pages.add(page);
             }
