@@ -8,6 +8,8 @@
 
 **Fix.** A leader that has applied every change in its log has the newest state, though it cannot commit. As a `Caretaker` it answers gets after a confirmed round, and renews its own lease. This needs cluster version 4.
 
+**`status` lagged behind the fix.** It heard only from leaders that had committed, so it still said that such a range's queries fail. A caretaker now names its ranges in its report, and they have a problem of their own (`statusSaysThatOnlyItsWritesFailThen`). The planner still takes them for leaderless, since they could log no order.
+
 **A first design was unsafe,** on paper. The dead leader's log may hold the caretaker's removal from the readers. Elected again, it would commit that and overlook the lease. Lease rule 9 makes such a candidate wait until the lease is over.
 
 **Not taken.** The follower could log what it has no room to retire. It may be behind by more than is free, and would stay full for good.

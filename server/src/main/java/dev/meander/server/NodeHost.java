@@ -248,8 +248,11 @@ final class NodeHost implements Host {
     @Override
     public List<LocalRange> ranges() {
         return replicas.all().stream()
-                .map(replica ->
-                        new LocalRange(replica.hint(), replica.leadership().isPresent(), loadOf(replica)))
+                .map(replica -> new LocalRange(
+                        replica.hint(),
+                        replica.leadership().isPresent(),
+                        replica.answersAsCaretaker(),
+                        loadOf(replica)))
                 .toList();
     }
 

@@ -186,6 +186,37 @@ class FullFollowerScenarioTest {
         var _ = stage.cluster.history.check();
     }
 
+    /** The control range is not behind on the full server, so it has a leader to ask. */
+    @Test
+    void statusSaysThatOnlyItsWritesFailThen() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.put(bike(0), PARIS);
+        stage.rest();
+        Machine full = stage.cluster.machines.getLast();
+        full.drive.nearlyFull++;
+        full.drive.belowHalfTheReserve = true;
+        stage.world.runFor(5 * SECONDS);
+        full.drive.freeBytes = CRATE_BYTES;
+        stage.save(new Edit(bike(0), SYDNEY, CRATE_BYTES, Condition.NONE));
+        stage.world.runFor(8 * SECONDS);
+        Machine leader = stage.leader(Stage.key(bike(0), SYDNEY));
+        leader.stop(true);
+        stage.world.runFor(15 * SECONDS);
+
+        assertThat(stage.client
+                        .readNow(Question.search(new Area.Circle(SYDNEY, 100)))
+                        .hits())
+                .hasSize(1);
+        assertThat(stage.client.writeNow(Edit.put(bike(0), SYDNEY)).error()).isNotNull();
+        assertThat(stage.problems())
+                .noneMatch(problem -> problem.contains("queries and writes fail"))
+                .anyMatch(problem -> problem.startsWith("Ranges that answer searches and gets, but"));
+
+        leader.start();
+        stage.world.runFor(15 * SECONDS);
+        assertThat(stage.problems()).noneMatch(problem -> problem.contains("commit"));
+    }
+
     /** The successor has the write in its log, and cannot tell whether it was acknowledged. */
     @Test
     void searchesGoOnWhenItIsBehindAndTheLeaderDiesAmidAWrite() {

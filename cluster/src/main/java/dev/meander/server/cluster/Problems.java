@@ -43,6 +43,7 @@ final class Problems {
     private final List<Long> sealed = new ArrayList<>();
     private final List<Long> leaderless = new ArrayList<>();
     private final List<Long> divided = new ArrayList<>();
+    private final List<Long> readOnly = new ArrayList<>();
     private final List<Long> unheard = new ArrayList<>();
     private final List<Long> tooFew = new ArrayList<>();
     private final List<Long> lagging = new ArrayList<>();
@@ -72,6 +73,7 @@ final class Problems {
                 && held.isEmpty()
                 && splitOff.containsAll(leaderless)
                 && divided.isEmpty()
+                && readOnly.isEmpty()
                 && unheard.isEmpty()
                 && tooFew.isEmpty();
     }
@@ -120,7 +122,7 @@ final class Problems {
     }
 
     /** Returns whether the range is known not to serve. */
-    boolean inspect(RangeState state, int damagedCopies, boolean anySealed, long silenceNanos) {
+    boolean inspect(RangeState state, int damagedCopies, boolean anySealed, boolean caretaken, long silenceNanos) {
         RangeDescriptor range = state.range();
         inRestore |= state.load().getInRestore();
         if (Barriers.isInForce(range)) {
@@ -158,7 +160,7 @@ final class Problems {
             tooFew.add(range.getId());
         } else if (state.leader() == 0 && down > 0 && unknown == 0) {
             // A server counts as down only after longer than an election takes.
-            divided.add(range.getId());
+            (caretaken ? readOnly : divided).add(range.getId());
         } else {
             fails = false;
             if (2 * absent.size() >= voters || damagedCopies + absent.size() >= voters) {
@@ -273,10 +275,16 @@ final class Problems {
                 tooFew,
                 "Ranges that do not serve until they have " + policy.minReplicas() + " replicas",
                 "Run at least that many servers. For development, set replicas.min to 1.");
+        String remedyForCommits =
+                "Start the servers that are down, free space on any that is full, and check the network between the others.";
         add(
                 divided,
-                "Ranges whose remaining servers have chosen no leader, so that their queries and writes fail",
-                "Start the servers that are down, and check the network between the others.");
+                "Ranges whose remaining servers have no leader that can commit, so that their queries and writes fail",
+                remedyForCommits);
+        add(
+                readOnly,
+                "Ranges that answer searches and gets, but whose leader cannot commit, so that their writes, listings and feeds fail",
+                remedyForCommits);
         add(
                 unheard,
                 "Ranges whose servers have yet to report to the control range's new leader",

@@ -39,8 +39,15 @@ final class RangeTracker {
      * @param sized whether nearly all have reported their size
      * @param accounted whether they cover every key but those of splits that are just being reported
      * @param splitOff the ranges whose keys were reported a moment ago by the leader of the range that they were split from
+     * @param caretaken the ranges that were lately reported to answer reads, by a leader that cannot commit
      */
-    record View(List<RangeState> ranges, boolean tiled, boolean sized, boolean accounted, Set<Long> splitOff) {}
+    record View(
+            List<RangeState> ranges,
+            boolean tiled,
+            boolean sized,
+            boolean accounted,
+            Set<Long> splitOff,
+            Set<Long> caretaken) {}
 
     private static final class Entry {
         RangeLoad load = RangeLoad.getDefaultInstance();
@@ -54,6 +61,7 @@ final class RangeTracker {
         long bornNanos;
         long warmNanos;
         long movedNanos = Long.MIN_VALUE / 2;
+        long caretakenNanos = Long.MIN_VALUE / 2;
         long seenNanos;
 
         @Nullable
@@ -117,6 +125,7 @@ final class RangeTracker {
             host.map().learn(hint);
             entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
         }
+        report.getCaretakenList().forEach(range -> entry(range, now).caretakenNanos = now);
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
             boolean stillLags = load.getVoterUnknown() && entry.load.getVoterLags();
@@ -158,6 +167,7 @@ final class RangeTracker {
         Key covered = Key.FIRST;
         Key accounted = Key.FIRST;
         final Set<Long> splitOff = new HashSet<>();
+        final Set<Long> caretaken = new HashSet<>();
         int unknown;
 
         void add(ClusterMap.Route route) {
@@ -173,6 +183,9 @@ final class RangeTracker {
             }
             covered = route.span().start().equals(covered) ? route.span().end() : covered;
             ranges.add(state(range, entry, now));
+            if (now - entry.caretakenNanos < Timing.silence(host.map())) {
+                caretaken.add(route.id());
+            }
             unknown += entry.leader == 0 && now - entry.bornNanos < firstReportNanos ? 1 : 0;
         }
 
@@ -201,7 +214,8 @@ final class RangeTracker {
                     covered.equals(Key.END),
                     unknown <= ranges.size() / RANGES_PER_UNKNOWN,
                     accounted.equals(Key.END),
-                    splitOff);
+                    splitOff,
+                    caretaken);
         }
     }
 

@@ -105,6 +105,8 @@ final class Reporter {
                     // The planner waits for the end of a move, not for its steps.
                     news |= local.hint().getRange().getJoining() == 0;
                 }
+            } else if (local.caretaking()) {
+                report.addCaretaken(local.hint().getRange().getId());
             }
         }
         boolean send = news || now >= dueNanos || (look && work(report) > BUSY * meanWork + IDLE_MICROS);

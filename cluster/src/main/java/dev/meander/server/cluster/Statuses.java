@@ -84,6 +84,7 @@ final class Statuses {
                                 range,
                                 quarantined.count(range.range().getId()),
                                 sealed.contains(range.range().getId()),
+                                view.caretaken().contains(range.range().getId()),
                                 silenceNanos)),
                 () -> {
                     report.addSetups(heard, host.version().current());

@@ -4,9 +4,12 @@ import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.ClusterVersion;
+import dev.meander.server.base.Member;
+import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.Command;
 import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeDescriptor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -16,13 +19,22 @@ import java.util.stream.LongStream;
  * entries, no state is newer than its own. This keeps lease rules 8 and 9.
  */
 final class Caretaker {
-    private final Replica replica;
+    private final Member replica;
+    private final BooleanSupplier serves;
+    private final Quiescence quiescence;
     private final Raft raft;
     private final ClusterVersion version;
     private final LongFunction<Command> commands;
 
-    Caretaker(Replica replica, ClusterVersion version, LongFunction<Command> commands) {
+    Caretaker(
+            Member replica,
+            BooleanSupplier serves,
+            Quiescence quiescence,
+            ClusterVersion version,
+            LongFunction<Command> commands) {
         this.replica = replica;
+        this.serves = serves;
+        this.quiescence = quiescence;
         this.raft = replica.raft();
         this.version = version;
         this.commands = commands;
@@ -31,8 +43,7 @@ final class Caretaker {
     boolean isActing() {
         return replica.applied() < raft.termStart()
                 && isAllowed()
-                && replica.status == Replica.Status.ACTIVE
-                && replica.replicated()
+                && serves.getAsBoolean()
                 && LongStream.rangeClosed(replica.applied() + 1, raft.lastIndex())
                         .mapToObj(raft::entry)
                         .allMatch(entry -> entry.getCommand().isEmpty() && !entry.hasMembers());
@@ -49,8 +60,8 @@ final class Caretaker {
                 && !message.getRejected()
                 && message.getTerm() == raft.term()
                 && raft.leader() == 0
-                && replica.kind() == RangeKind.GROUND
-                && replica.quiescence.mayBackLeaseWith(message)
+                && RangeKind.of(replica.descriptor()) == RangeKind.GROUND
+                && quiescence.mayBackLeaseWith(message)
                 && LongStream.rangeClosed(raft.commit() + 1, raft.lastIndex())
                         .anyMatch(index -> raft.termAt(index) < raft.term() - 1 && changesDescriptor(index));
     }

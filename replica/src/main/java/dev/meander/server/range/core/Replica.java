@@ -124,7 +124,12 @@ public final class Replica implements Member {
         this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
-        this.caretaker = new Caretaker(this, services.version(), applier::commandAt);
+        this.caretaker = new Caretaker(
+                this,
+                () -> this.status == Status.ACTIVE && replicated(),
+                quiescence,
+                services.version(),
+                applier::commandAt);
         this.role = new RoleTracker(this, parts);
         this.logTruncation = new LogTruncation(
                 this, services, account, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));
@@ -173,6 +178,11 @@ public final class Replica implements Member {
     /** Whether it leads and has applied every change of earlier terms, though it may be unable to commit. */
     public boolean leadsReads() {
         return leadership().isPresent() || caretaker.isActing();
+    }
+
+    /** Whether the range's searches or gets are answered here, though it takes no writes yet. */
+    public boolean answersAsCaretaker() {
+        return kind() == RangeKind.GROUND ? caretaker.mayHoldLease() : kind() == RangeKind.HOME && caretaker.isActing();
     }
 
     /** As {@link Leadership#confirm}, for any replica that {@link #leadsReads}. */
