@@ -68,7 +68,7 @@ This is not known yet. We ran three servers with 6 million items at 108,000 oper
 - `LineLimit` refused a busy item's adds during a drain on busy cores, in three runs of three. 0.5.0 saved all in one run.
 - From reading: the control range's leader never calls `ClusterTime.checked`. One leap of its time may make all items of its term late after a recovery.
 - From reading: `LeaseHolder.waiters` grows with each scan while a range has no lease. `HomeLeader.overtaken` may refuse drops after a mend has called off a change. A damaged log may pass for an old disk, so that moves are refused.
-- From reading: a drop's `ERASE` records count against no limit until a checkpoint. `Backfill` skips the small layers while a dead server owes it anything.
+- From reading: `Backfill` skips the small layers while a dead server owes it anything.
 - Deep Redis pipelines met "range is behind with its writes" in three runs of five, and in none of three before the gateway's fixes.
 - Twelve servers with `memory.mb=3` were not healthy 120 s after their last fault. With `memory.mb=1`, half of the writes ended in doubt.
 - One put of 300 KB ended 438 of 1,000 watches as `overloaded`, with starved readers.

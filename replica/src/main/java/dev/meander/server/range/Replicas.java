@@ -134,8 +134,8 @@ public final class Replicas {
         this.table = new ReplicaTable(services, saved.removed());
         this.parallelApply = new ParallelApply(
                 services.loop(), services.settings(), () -> persistence().changesSoFar());
-        this.persistence =
-                new Persistence(services, table, rollback, scheduler::beginSoon, parallelApply::finishAll, disk, saved);
+        this.persistence = new Persistence(
+                services, table, rollback, scheduler::beginSoon, parallelApply::finishAll, disk, history, saved);
         this.syncMonitor = new SyncMonitor(services.loop(), intervals, persistence.work);
         this.disk = disk;
         this.history = history;

@@ -69,6 +69,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private long bytes;
     private long cachedBytes;
     private long measuringBytes;
+    private volatile long unsavedBytes;
 
     /** No block that is only on the disk has a later record. */
     private long evictedTime;
@@ -111,6 +112,7 @@ public final class HistoryLog implements RangeHistory.Log {
         blocks.getLast().add(record, blockBytes);
         bytes += record.length();
         cachedBytes += record.length();
+        unsavedBytes += record.length();
         if (onAppend != null) {
             services.loop().execute(onAppend);
             onAppend = null;
@@ -137,6 +139,11 @@ public final class HistoryLog implements RangeHistory.Log {
 
     public long bytes() {
         return bytes;
+    }
+
+    /** Of the records that it has yet to {@link #save}. */
+    public long unsavedBytes() {
+        return unsavedBytes;
     }
 
     public HistoryUse use(int waitingFeeds) {
@@ -271,6 +278,7 @@ public final class HistoryLog implements RangeHistory.Log {
                 changes.putRecord(recordOf(block), block.save(changes, millis()).toByteArray());
             }
         }
+        unsavedBytes = 0;
     }
 
     /** Gives up memory, and the oldest blocks. Items come first on a disk that is filling up. */

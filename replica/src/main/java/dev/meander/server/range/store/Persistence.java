@@ -15,6 +15,7 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.core.ReplicaHost;
 import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.health.DiskWork;
+import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.storage.Changes;
@@ -73,6 +74,7 @@ public final class Persistence implements ReplicaHost.Store {
     private final Runnable finishApplying;
 
     private final Disk disk;
+    private final HistoryLog feedHistory;
     private final Heap heap;
     public final DiskWork work;
     private final List<Replica> changed = new ArrayList<>();
@@ -115,6 +117,7 @@ public final class Persistence implements ReplicaHost.Store {
             Runnable flushSoon,
             Runnable finishApplying,
             Disk disk,
+            HistoryLog history,
             SavedState state) {
         NodeRecord saved = state.node();
         this.marks = new RemovalMarks(services.map(), table, state);
@@ -125,6 +128,7 @@ public final class Persistence implements ReplicaHost.Store {
         this.finishApplying = finishApplying;
 
         this.disk = disk;
+        this.feedHistory = history;
         this.work = new DiskWork(this::isCheckpointUrgent, disk::scrubRead);
         this.heap = services.settings().heap();
         this.cluster = saved.getCluster();
@@ -220,12 +224,17 @@ public final class Persistence implements ReplicaHost.Store {
 
     @Override
     public boolean isBacklogged() {
-        return changes.bytes() + bytesInFlight > heap.changedRows();
+        return nextCheckpointBytes() + bytesInFlight > heap.changedRows();
+    }
+
+    /** A drop or a delete changes next to nothing, and may leave far larger records for the feed. */
+    private long nextCheckpointBytes() {
+        return changes.bytes() + feedHistory.unsavedBytes();
     }
 
     /** Half of the room that only a checkpoint frees is taken. Once all is, nothing more is applied or logged. */
     private boolean isCheckpointUrgent() {
-        return changes.bytes() + bytesInFlight > heap.changedRows() / 2
+        return nextCheckpointBytes() + bytesInFlight > heap.changedRows() / 2
                 || loggedBytes - retiredBytes > heap.unretiredLog() / 2;
     }
 
@@ -239,7 +248,7 @@ public final class Persistence implements ReplicaHost.Store {
         long unretired = loggedBytes - retiredBytes + bytes;
         return disk.waitsForRoom()
                 ? unretired <= LOG_OF_FULL_DISK_BYTES
-                : Disk.WRITES_PER_ENTRY * unretired + changes.bytes() + bytesInFlight <= disk.freeBytes();
+                : Disk.WRITES_PER_ENTRY * unretired + nextCheckpointBytes() + bytesInFlight <= disk.freeBytes();
     }
 
     @Override
@@ -379,7 +388,7 @@ public final class Persistence implements ReplicaHost.Store {
         boolean due = ageNanos >= services.settings().nanos(Setting.CHECKPOINT_MS)
                 || (ageNanos >= UNSAVED_MEMBERS_NANOS && hasUnsavedMembers());
         boolean large =
-                changes.bytes() > heap.earlyCheckpoint() || loggedBytes - retiredBytes > heap.unretiredLog() / 4;
+                nextCheckpointBytes() > heap.earlyCheckpoint() || loggedBytes - retiredBytes > heap.unretiredLog() / 4;
         boolean cramped = loggedBytes > retiredBytes && !hasRoomToLog(loggedBytes - retiredBytes);
         if (checkpointsInFlight == 0 && (due || large || cramped)) {
             checkpoint();
@@ -416,6 +425,9 @@ public final class Persistence implements ReplicaHost.Store {
                 callbacks.add(replica.state().checkpointed());
                 callbacks.add(() -> saved(replica, range, index));
             }
+        }
+        if (feedHistory.unsavedBytes() > 0) {
+            feedHistory.save(changes);
         }
         // Nothing is logged when a doubt ends, so only a further checkpoint takes it off the disk.
         changed.removeIf(replica -> replica.status == Replica.Status.REMOVED
