@@ -62,6 +62,23 @@ class ShortRunTest {
         assertThat(run.json.findValue("probes beside a broken link").asLong()).isPositive();
     }
 
+    @Test
+    void helperThreadsAndLeadersThatSyncFirstMeetFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        Result run = check(
+                "--dir=" + dir,
+                "--duration=0",
+                "--rate=1000",
+                "--set=threads=4",
+                "--set=apply.share-bytes=1",
+                "--faults=kill,kill-all");
+        assertThat(run.status).as(run.json.toPrettyString()).isZero();
+        assertThat(List.of(
+                        "batches that a helper thread applied, at least",
+                        "appends that a leader synced before sending, at least"))
+                .as(run.json.toPrettyString())
+                .allMatch(count -> run.json.findPath(count).asLong(0) > 0);
+    }
+
     private static Result check(String... args) {
         StringWriter out = new StringWriter();
         String[] all = Stream.concat(Stream.of("--json"), Stream.of(args)).toArray(String[]::new);

@@ -59,6 +59,8 @@ public final class Counters {
         HISTORY_BYTES_COPIED,
         HISTORY_BLOCKS_DELETED_EARLY,
         HISTORY_BLOCKS_DAMAGED,
+        APPLIES_BESIDE_LOOP,
+        APPENDS_SYNCED_FIRST,
         LOG_BATCHES,
         PEER_BATCHES,
         CHECKPOINTS

@@ -133,7 +133,10 @@ public final class Replicas {
                 services.loop().nanos());
         this.table = new ReplicaTable(services, saved.removed());
         this.parallelApply = new ParallelApply(
-                services.loop(), services.settings(), () -> persistence().changesSoFar());
+                services.loop(),
+                services.settings(),
+                services.counters(),
+                () -> persistence().changesSoFar());
         this.persistence = new Persistence(
                 services, table, rollback, scheduler::beginSoon, parallelApply::finishAll, disk, history, saved);
         this.syncMonitor = new SyncMonitor(services.loop(), intervals, persistence.work);

@@ -1,9 +1,12 @@
 package dev.meander.server.range.core;
 
+import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
+
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
+import dev.meander.server.base.Counters;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.range.health.SyncMonitor;
 import dev.meander.server.range.schedule.ProposalBatcher;
@@ -24,6 +27,8 @@ final class RaftOutput implements Output {
     private final SyncMonitor syncMonitor;
     private final ProposalBatcher batcher;
     private final ReplicaHost host;
+    private final Counters counters;
+    private Offers offers = Offers.NONE;
     /** A synced write of entries that Raft has yet to be told of, or 0. */
     private long withheldToken;
     /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
@@ -41,6 +46,7 @@ final class RaftOutput implements Output {
         this.syncMonitor = parts.syncMonitor();
         this.batcher = parts.batcher();
         this.host = parts.host();
+        this.counters = parts.services().counters();
     }
 
     void received(RaftMessage message) {
@@ -60,7 +66,8 @@ final class RaftOutput implements Output {
     }
 
     void flush() {
-        raft.setOffers(offers());
+        offers = offers();
+        raft.setOffers(offers);
         raft.flush(this);
     }
 
@@ -96,6 +103,9 @@ final class RaftOutput implements Output {
     public void send(RaftMessage.Builder message) {
         if (raft.isLeader()) {
             message.setComplete(replica.complete()).setLogBase(raft.baseIndex());
+        }
+        if (offers == Offers.WITH_ENTRIES && message.getEntriesCount() > 0) {
+            counters.count(APPENDS_SYNCED_FIRST);
         }
         replica.quiescence.stamp(message);
         Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);

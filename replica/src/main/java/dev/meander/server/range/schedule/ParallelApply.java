@@ -1,6 +1,9 @@
 package dev.meander.server.range.schedule;
 
+import static dev.meander.server.base.Counters.Event.APPLIES_BESIDE_LOOP;
+
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.Counters;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
@@ -52,6 +55,7 @@ public final class ParallelApply {
 
     private final Loop loop;
     private final Settings settings;
+    private final Counters counters;
     private final int helpers;
     private final Supplier<Changes> checkpoint;
     private final Queue<FutureTask<?>> queue = new ConcurrentLinkedQueue<>();
@@ -62,9 +66,10 @@ public final class ParallelApply {
     private long minBytes;
 
     /** The changed rows go to the changes of the next {@code checkpoint}. */
-    public ParallelApply(Loop loop, Settings settings, Supplier<Changes> checkpoint) {
+    public ParallelApply(Loop loop, Settings settings, Counters counters, Supplier<Changes> checkpoint) {
         this.loop = loop;
         this.settings = settings;
+        this.counters = counters;
         this.helpers = settings.applyThreads(loop.processors()) - 1;
         this.checkpoint = checkpoint;
         setCores(1);
@@ -151,6 +156,7 @@ public final class ParallelApply {
         private final boolean exclusive;
         private final Changes rows = spare.isEmpty() ? new Changes() : spare.removeLast();
         private final FutureTask<?> work;
+        private final long loopThread = Thread.currentThread().threadId();
         private boolean finished;
 
         private Task(Job job, boolean exclusive) {
@@ -164,6 +170,9 @@ public final class ParallelApply {
             if (heldBytes.get() < MAX_HELD_BYTES) {
                 job.apply(rows);
                 heldBytes.addAndGet(rows.bytes());
+                if (Thread.currentThread().threadId() != loopThread) {
+                    counters.count(APPLIES_BESIDE_LOOP);
+                }
             }
         }
 

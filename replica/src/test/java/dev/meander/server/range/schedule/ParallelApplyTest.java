@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.Loop;
+import dev.meander.server.base.Counters;
 import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
 import java.util.ArrayDeque;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class ParallelApplyTest {
     private final Host host = new Host();
     private final Changes checkpoint = new Changes();
-    private final ParallelApply apply = new ParallelApply(host, new Settings(Map.of("threads", "4")), () -> checkpoint);
+    private final ParallelApply apply =
+            new ParallelApply(host, new Settings(Map.of("threads", "4")), new Counters(), () -> checkpoint);
     private final List<String> events = new ArrayList<>();
 
     @Test
