@@ -76,6 +76,10 @@ final class RequestChecks {
     /** The command decides what a recovery deletes, and that of 0.5.0 trusts what a home never committed. */
     private int leastVersionFor(RecoveryRequest request) {
         boolean recovers = request.hasFence() || request.getSurvey().getSpansCount() > 0;
+        if (!recovers && (request.hasSurvey() || request.hasBarrier() || request.hasVouch())) {
+            // All that `snapshot` and `vouch` send.
+            return 0;
+        }
         return Math.max(services.version().current(), recovers ? Protocol.SINCE_0_6 : 0);
     }
 

@@ -40,9 +40,18 @@ class RequestChecksTest implements Loop, Network {
 
     @Test
     void aCoordinatorThatLacksTheClusterVersionIsRefused() {
-        RecoveryRequest.Builder survey = RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder());
-        assertThat(admits(2, survey)).isFalse();
-        assertThat(admits(3, survey)).isTrue();
+        RecoveryRequest.Builder hold = RecoveryRequest.newBuilder().setHold(true);
+        assertThat(admits(2, hold)).isFalse();
+        assertThat(admits(3, hold)).isTrue();
+    }
+
+    @Test
+    void aCommandLineThatLacksItStillTakesSnapshotsAndVouches() {
+        assertThat(List.of(
+                        RecoveryRequest.newBuilder().setSurvey(RecoveryRequest.Survey.newBuilder()),
+                        RecoveryRequest.newBuilder().setBarrier(BarrierRequest.newBuilder()),
+                        RecoveryRequest.newBuilder().setVouch(1)))
+                .allMatch(request -> admits(2, request));
     }
 
     @Test
