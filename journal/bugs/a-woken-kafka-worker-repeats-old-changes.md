@@ -1,7 +1,5 @@
 # A woken Kafka worker put old changes after new ones
 
-**Open.**
-
 **Found by** a model testing the connectors, on real processes. It was seen once, and no run without the trigger was made.
 
 **How it showed.** Two workers ran without transactions. The one with the task was paused for over Connect's rebalance delay of five minutes, and the other took over. On waking, the first sent 100,000 old changes again, and was stopped before the last 21,000.
@@ -9,6 +7,17 @@ Applied in order, the topic had 1,000 deleted items back, and 1,000 more at old 
 
 **Cause.** From reading: without transactions Connect fences no old task, and `MeanderSourceTask.poll` goes on from the cursor in its memory.
 
-**No fix was tried,** as there was no time. After a long gap between polls, a task could read its saved offset again. The page that it had already handed over would still be sent, so only transactions can end this.
+**Fix.** Each offset names the task that made it. Without transactions, a task reads its saved offset at most once a second, just before it hands over a page. If another task has saved one, it sends nothing for 5 s, in which a woken worker stops its task.
+Whichever task is left catches up, and then goes back to the other's offset. Connect saves an offset only once its records are in the topic, so these repeats come last.
 
-**Test.** None yet.
+| Option | Verdict |
+|---|---|
+| The woken task goes on from the saved offset | The page that it had already handed over would stay last. |
+| Go to the other's offset at once | An offset that is saved late may be ahead, and the task's own repeats would stay last. Cursors have no order to tell by. |
+| The woken task fails | It cannot tell that it is the older one, and its status could replace its successor's. |
+
+**Cost.** One read of the offsets a second. After a woken worker, all changes since its pause come again, even if it sent none. If that cursor has expired, the task fails.
+
+**Still open.** Old changes stay last if the woken worker sends them and dies before it saves its offset, or if the successor overwrites that offset before its next look. Only the broker could end that, as it does with transactions.
+
+**Test.** `SourceTaskTest.whatAWokenWorkerHadBeenHandedIsUndone` and `aWokenTaskHandsOverNothingMore`. `soIsWhatItSentBeforeItDied` is expected to fail.

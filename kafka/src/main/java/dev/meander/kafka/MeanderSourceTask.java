@@ -36,6 +36,8 @@ public final class MeanderSourceTask extends SourceTask {
     /** Connect saves an offset only with a record, and the cursor of the last change would expire. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
+    private final RivalTasks rivals = new RivalTasks();
+
     private @Nullable SourceConfig config;
     private @Nullable MeanderClient client;
 
@@ -57,6 +59,7 @@ public final class MeanderSourceTask extends SourceTask {
     private volatile boolean heartbeatUnreported;
     private volatile @Nullable Thread poller;
     private boolean transactionEnded;
+    private boolean transactional;
 
     @Override
     public String version() {
@@ -78,9 +81,8 @@ public final class MeanderSourceTask extends SourceTask {
         partition = partitionOf(Integer.parseInt(slice));
         slices = config.getInt(SourceConfig.SLICES).toString();
         // An added slice has no offset of its own to fail on.
-        savedCursor(partitionOf(0));
-        cursor = savedCursor(partition);
-        hasOffset = cursor != null;
+        savedOffset(partitionOf(0));
+        takeSavedOffset();
         trial = config.transformSettings().isEmpty() ? null : new ConverterTrial(config.transformsBytes());
         client = config.connect();
     }
@@ -95,10 +97,17 @@ public final class MeanderSourceTask extends SourceTask {
         }
         transactionEnded = false;
         ChangePage page = nextPage();
+        if (hasOffset
+                && !transactional
+                && rivals.forbidSending(() -> context.offsetStorageReader().offset(partition))) {
+            Thread.sleep(WAIT.toMillis());
+            return List.of();
+        }
         if (trial != null && !trial.hasPassed() && !page.changes().isEmpty()) {
             page = pause(requireNonNull(cursor));
         }
-        cursor = page.cursor();
+        Map<String, Object> behind = page.more() ? null : rivals.takeOffset();
+        cursor = behind == null ? page.cursor() : cursorOf(behind);
         List<SourceRecord> records = new ArrayList<>();
         for (ItemChange change : page.changes()) {
             String after = page.cursors().get(records.size());
@@ -139,6 +148,7 @@ public final class MeanderSourceTask extends SourceTask {
     public void commit() {
         if (Thread.currentThread().equals(poller)) {
             transactionEnded = true;
+            transactional = true;
         }
     }
 
@@ -153,7 +163,7 @@ public final class MeanderSourceTask extends SourceTask {
     private SourceRecord record(String to, Struct key, Struct value, String after) {
         return new SourceRecord(
                 partition,
-                Map.of(CURSOR, after, SLICES, slices),
+                Map.of(CURSOR, after, SLICES, slices, RivalTasks.TASK, rivals.self),
                 to,
                 ChangeStructs.KEY,
                 key,
@@ -169,9 +179,7 @@ public final class MeanderSourceTask extends SourceTask {
     private ChangePage nextPage() throws InterruptedException {
         if (!hasOffset) {
             // It may also be an earlier task's, which was saved late.
-            String saved = savedCursor(partition);
-            hasOffset = saved != null;
-            cursor = hasOffset ? saved : cursor;
+            takeSavedOffset();
         }
         if (cursor != null && !hasOffset) {
             return pause(cursor);
@@ -225,15 +233,28 @@ public final class MeanderSourceTask extends SourceTask {
         }
     }
 
+    private void takeSavedOffset() {
+        Map<String, Object> saved = savedOffset(partition);
+        if (saved != null) {
+            hasOffset = true;
+            cursor = cursorOf(saved);
+            rivals.beginAt(saved);
+        }
+    }
+
+    private static String cursorOf(Map<String, Object> offset) {
+        return (String) requireNonNull(offset.get(CURSOR));
+    }
+
     /** Throws if it is of another number of slices. */
     @CanIgnoreReturnValue
-    private @Nullable String savedCursor(Map<String, String> slice) {
+    private @Nullable Map<String, Object> savedOffset(Map<String, String> slice) {
         Map<String, Object> offset = context.offsetStorageReader().offset(slice);
         if (offset != null && !slices.equals(offset.getOrDefault(SLICES, slices))) {
             throw new ConnectException("the offsets are of " + offset.get(SLICES) + " slices; reset them to change "
                     + SourceConfig.SLICES);
         }
-        return offset == null ? null : (String) offset.get(CURSOR);
+        return offset;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.meander.kafka;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.meander.client.ClientOptions;
@@ -8,6 +9,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.net.Security;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -110,7 +112,25 @@ final class SourceConfig extends AbstractConfig {
     boolean transformsBytes() {
         Collection<String> transforms = transformSettings();
         return transforms.stream().anyMatch(type -> type.contains("$Value"))
-                && transforms.stream().noneMatch(spec -> spec.contains("value:string"));
+                && transforms.stream().noneMatch(spec -> spec.contains("value:string"))
+                && namesIn(originalsStrings().getOrDefault("transforms", "")).stream()
+                        .noneMatch(this::removesBytes);
+    }
+
+    /** Whether it is one of Connect's transforms, and leaves the field {@code value} out. */
+    private boolean removesBytes(String alias) {
+        Map<String, Object> own = originalsWithPrefix("transforms." + alias + ".");
+        String type = String.valueOf(own.get("type"));
+        List<String> included = namesIn(own.getOrDefault("include", ""));
+        return type.contains("ExtractField$Value")
+                ? !namesIn(own.getOrDefault("field", "")).contains("value")
+                : type.contains("ReplaceField$Value")
+                        && (namesIn(own.getOrDefault("exclude", "")).contains("value")
+                                || (!included.isEmpty() && !included.contains("value")));
+    }
+
+    private static List<String> namesIn(Object list) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list.toString());
     }
 
     Collection<String> transformSettings() {

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
+import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -159,6 +161,80 @@ class SourceTaskTest {
     }
 
     @Test
+    void whatAWokenWorkerHadBeenHandedIsUndone() throws Exception {
+        SourceTask successor = sendAnOldPutLate();
+        saved.putAll(sent);
+
+        pollUntilTheCopyIsEmpty(successor);
+
+        assertThat(idsInTopic).isEmpty();
+    }
+
+    @Test
+    void soIsWhatItSentBeforeItDied() throws Exception {
+        pollUntilTheCopyIsEmpty(sendAnOldPutLate());
+
+        KnownIssue.shows("the copy", () -> assertThat(idsInTopic).as("the copy").isEmpty());
+    }
+
+    private void pollUntilTheCopyIsEmpty(SourceTask task) throws InterruptedException {
+        for (int polls = 0; polls < 10 && !idsInTopic.isEmpty(); polls++) {
+            poll(task);
+        }
+    }
+
+    /** Returns the task that has taken over. */
+    private SourceTask sendAnOldPutLate() throws InterruptedException {
+        SourceTask paused = start(0, 1);
+        pollAndSave(paused);
+        put("deleted", 0);
+        List<SourceRecord> handedOver = paused.poll();
+        SourceTask successor = replaceAndDelete();
+        send(handedOver);
+        assertThat(idsInTopic).containsExactly("deleted");
+        return successor;
+    }
+
+    @Test
+    void aWokenTaskHandsOverNothingMore() throws Exception {
+        SourceTask paused = start(0, 1);
+        pollAndSave(paused);
+        poll(paused);
+        put("deleted", 0);
+        replaceAndDelete();
+        Thread.sleep(1000);
+
+        assertThat(paused.poll()).isEmpty();
+    }
+
+    /** The earlier task was ahead, so to go on from its offset would leave the successor's repeats last. */
+    @Test
+    void anOffsetThatIsSavedLateSkipsNothing() throws Exception {
+        SourceTask first = start(0, 1);
+        pollAndSave(first);
+        put("deleted", 0);
+        SourceTask second = start(0, 1);
+        List<SourceRecord> repeats = second.poll();
+        client.delete("bikes", "deleted");
+        pollAndSave(first);
+        send(repeats);
+        Thread.sleep(1000);
+
+        pollUntilTheCopyIsEmpty(second);
+
+        assertThat(idsInTopic).isEmpty();
+    }
+
+    @CanIgnoreReturnValue
+    private SourceTask replaceAndDelete() throws InterruptedException {
+        SourceTask successor = start(0, 1);
+        client.delete("bikes", "deleted");
+        pollAndSave(successor);
+        assertThat(idsInTopic).isEmpty();
+        return successor;
+    }
+
+    @Test
     void aHeartbeatHasTheFormOfAChangeAndMustNotBeDropped() throws Exception {
         SourceTask task = start(0, 1);
         SourceRecord heartbeat = task.poll().get(0);
@@ -225,6 +301,34 @@ class SourceTaskTest {
         sendOneChange(type.getConstructor().newInstance(), excluded, true, topic);
 
         assertThat(topic).singleElement().asString().contains(text);
+    }
+
+    @Test
+    void aTransformThatRemovesTheValueMaySpareHeartbeats() throws Exception {
+        settings.put("transforms", "slim");
+        settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
+        settings.put("transforms.slim.exclude", "value");
+        List<String> topic = new ArrayList<>();
+
+        sendOneChange(new StringConverter(), "value", false, topic);
+
+        assertThat(topic).singleElement().asString().contains("id=one");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ExtractField,field,id,0",
+        "ExtractField,field,value,1",
+        "ReplaceField,include,'id, lat',0",
+        "ReplaceField,include,'id, value',1",
+        "ReplaceField,exclude,ttl_ms,1"
+    })
+    void onlyATransformThatKeepsTheValueMustCastIt(String type, String setting, String fields, int refusals) {
+        settings.put("value.converter", StringConverter.class.getName());
+        settings.put("transforms", "slim");
+        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms." + type + "$Value");
+        settings.put("transforms.slim." + setting, fields);
+        assertThat(refusals()).hasSize(refusals);
     }
 
     /** It is there for the task's first poll. */
@@ -356,7 +460,11 @@ class SourceTaskTest {
     }
 
     private void poll(SourceTask task) throws InterruptedException {
-        for (SourceRecord record : task.poll()) {
+        send(task.poll());
+    }
+
+    private void send(List<SourceRecord> records) {
+        for (SourceRecord record : records) {
             sent.put(record.sourcePartition(), Map.copyOf(record.sourceOffset()));
             if (record.value() instanceof Struct change) {
                 if (change.getString("op").equals("put")) {
