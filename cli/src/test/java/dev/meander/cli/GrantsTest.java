@@ -19,6 +19,7 @@ import dev.meander.client.Watch;
 import dev.meander.client.Write;
 import dev.meander.launch.Ports;
 import dev.meander.net.Security;
+import dev.meander.protocol.AccessGrants;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.BufferedReader;
@@ -263,6 +264,28 @@ class GrantsTest {
         as("kept", "layers").ok();
         assertThat(http("taxis", "GET /v1/layers")).startsWith("401");
         assertThat(http("kept", "GET /v1/layers")).startsWith("200");
+    }
+
+    /** The one server that is left could not tell that the grant had been revoked. */
+    @Test
+    void aGatewayWithAMinorityGivesItsStatusToNoGrant() throws Exception {
+        grant("trams", "read");
+        Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
+        assertThat(http("trams", "GET /v1/status")).startsWith("200");
+        try {
+            // The gateway has started last.
+            STARTED.subList(STARTED.size() - 3, STARTED.size() - 1)
+                    .forEach(server -> server.destroyForcibly().onExit().join());
+            String operators;
+            do {
+                operators = http("read", "GET /v1/status");
+            } while (!operators.contains("\"current\":false"));
+
+            assertThat(http("trams", "GET /v1/status")).startsWith("503").contains(AccessGrants.NO_STATUS);
+        } finally {
+            stop();
+            start();
+        }
     }
 
     private static void start() throws Exception {

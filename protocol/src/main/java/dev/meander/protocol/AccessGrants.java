@@ -33,6 +33,9 @@ public final class AccessGrants {
 
     public static final String NOT_LOADED = "the grants have yet to be read from the control range";
 
+    /** A server that is cut off still has a status of its own to give, and would not hear of a revocation. */
+    public static final String NO_STATUS = "the control range does not answer, and a grant gets no status without it";
+
     public static final Duration GATEWAY_RENEWAL = Duration.ofMillis(250);
 
     /** For how long the control range may be silent before other servers are asked, and how often they then are. */

@@ -23,6 +23,7 @@ import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Message;
+import dev.meander.wire.StatusRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +106,32 @@ class RevocationScenarioTest {
         stage.rest();
         renew();
         assertThat(session.get().isRevoked()).isTrue();
+    }
+
+    @Test
+    void aServerThatIsCutOffGivesItsStatusToNoGrant() {
+        Computer server = others().getFirst();
+        List<Computer> rest =
+                Stream.concat(control().stream(), others().stream().skip(1)).toList();
+        stage.cluster.network.separate(List.of(server, gateway.computer), rest);
+        revoke();
+        stage.world.runFor(60 * SECONDS);
+        Calls calls = new Calls(gateway.loop, stage.cluster.network.attach(gateway.loop));
+        Supplier<Message> status = () -> {
+            CompletableFuture<Message> reply = new CompletableFuture<>();
+            ControlRequest.Builder request = ControlRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+            gateway.loop.execute(() -> calls.call(
+                    server.address(), Message.newBuilder().setControl(request), 9 * SECONDS, reply::complete));
+            stage.world.runFor(10 * SECONDS);
+            return reply.getNow(Message.getDefaultInstance());
+        };
+        assertThat(status.get().getControlReply().hasStatus())
+                .as("an operator's")
+                .isTrue();
+
+        gateway.computer.principal = requireNonNull(copy.bearerOf("token")).get();
+
+        assertThat(status.get().getFailure().getMessage()).isEqualTo(AccessGrants.NO_STATUS);
     }
 
     @Test

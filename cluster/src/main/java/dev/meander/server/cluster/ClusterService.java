@@ -114,8 +114,16 @@ public final class ClusterService {
         } else if (request.getDirect()) {
             answerHere(request, reply);
         } else {
-            forward(request, reply);
+            forward(request, link.access() == Link.Access.GRANT ? onlyCurrent(reply) : reply);
         }
+    }
+
+    private static Consumer<Message> onlyCurrent(Consumer<Message> reply) {
+        return answer -> reply.accept(
+                answer.getControlReply().hasStatus()
+                                && !answer.getControlReply().getStatus().getCurrent()
+                        ? failed(Failure.Code.UNAVAILABLE, AccessGrants.NO_STATUS)
+                        : answer);
     }
 
     private void forward(ControlRequest request, Consumer<Message> reply) {

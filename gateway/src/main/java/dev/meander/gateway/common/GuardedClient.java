@@ -20,11 +20,11 @@ import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
 import dev.meander.net.RemoteAddress;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.Link.Access;
 import dev.meander.protocol.LogText;
 import dev.meander.protocol.Principal;
 import dev.meander.wire.AccessGrant.Right;
 import dev.meander.wire.ClusterStatus;
-import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.StatusRequest;
 import io.netty.channel.Channel;
@@ -183,7 +183,13 @@ public final class GuardedClient {
     public CompletableFuture<ClusterStatus> status(boolean withRanges) {
         StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges);
         return client.control(ControlRequest.newBuilder().setStatus(request).build())
-                .thenApply(ControlReply::getStatus);
+                .thenApply(reply -> {
+                    ClusterStatus status = reply.getStatus();
+                    if (!status.getCurrent() && caller().access() == Access.GRANT) {
+                        throw new MeanderException(ErrorCode.UNAVAILABLE, AccessGrants.NO_STATUS, false);
+                    }
+                    return status;
+                });
     }
 
     private @Nullable String whyNot(Write write) {
