@@ -36,6 +36,15 @@ spec:
       # By default every mount would open each file of the volume to that group again.
       securityContext: {fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
       topologySpreadConstraints:
+        # The first three wait for a zone each, since a volume stays where it is made. Take this out to run in fewer zones.
+        # Counting all servers would leave those that restart unplaced while a zone is down.
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: meander-server}
+            matchExpressions: [{key: apps.kubernetes.io/pod-index, operator: In, values: ["0", "1", "2"]}]
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
