@@ -30,6 +30,6 @@ So the gateway sends the start of the write's reply early: `100 Continue`, or th
 
 This misses a caller whose reset never comes, or comes over 0.1 s late, and a gateway without epoll sees the reset only at its next reply.
 
-**Cost.** If such a Redis write then fails, a caller who still reads gets a reset in place of the error. A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
+**Cost.** If such a Redis write then fails, a caller who still reads gets the error without its line end, and no later reply. At first it got only a reset, as a model reading the fix pointed out. No bytes begin both a number and an error, and urgent data would corrupt the stream behind a firewall that clears its flag. A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
 
-**Test.** `HungUpCallersTest`, and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.
+**Test.** `HungUpCallersTest`, whose `norIsWhatACallerGaveUpBehindAProxy` is expected to fail: on the wire that caller is a pipe which still waits. Also `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.

@@ -3,12 +3,15 @@ package dev.meander.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ClientOptions;
 import dev.meander.client.Item;
 import dev.meander.net.Credentials;
 import dev.meander.net.Security;
+import dev.meander.testkit.KnownIssue;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -123,6 +127,51 @@ class HungUpCallersTest {
                             "queued",
                             "pipelined");
             assertThat(rig.client.get("added", "a")).isEmpty();
+        }
+    }
+
+    /** The cluster never answers. */
+    @Test
+    void aPipeThatHasBeenSentTheStartOfANumberIsStillToldWhyItsWriteFailed() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                Gateway gateway = Gateway.start(new GatewayConfig(
+                        ClientOptions.of("127.0.0.1:" + silent.getLocalPort()).withTimeout(Duration.ofSeconds(4)),
+                        "127.0.0.1:0",
+                        "127.0.0.1:0",
+                        1,
+                        Security.none(),
+                        64 << 20));
+                Socket pipe = Http.open(gateway.respAddress().getPort(), "ZREM l first\r\n")) {
+            Thread.sleep(1500);
+            pipe.getOutputStream().write("GEOADD l 2 1 last\r\n".getBytes(UTF_8));
+            pipe.shutdownOutput();
+
+            assertThat(pipe.getInputStream().readAllBytes()).asString(UTF_8).contains("-ERR unavailable");
+        }
+    }
+
+    /** The test is the proxy: it passes on the caller's bytes and its close, and throws replies away without a reset. */
+    @Test
+    void norIsWhatACallerGaveUpBehindAProxy() throws Exception {
+        try (Rig rig = new Rig(1, Map.of())) {
+            rig.client.put("proxied", "a", 1, 2, new byte[0]);
+            rig.signal("n1", "STOP");
+            try (Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20);
+                    Socket proxy = Http.open(gateway.respAddress().getPort(), "ZREM proxied a\r\n")) {
+                Thread.sleep(1500);
+                proxy.getOutputStream().write("GEOPOS proxied another\r\n".getBytes(UTF_8));
+                proxy.shutdownOutput();
+                Thread.sleep(500);
+                rig.signal("n1", "CONT");
+                proxy.getInputStream().transferTo(OutputStream.nullOutputStream());
+            }
+
+            Optional<Item> item = rig.client.get("proxied", "a");
+            KnownIssue.shows(
+                    "the item whose delete was given up",
+                    () -> assertThat(item)
+                            .as("the item whose delete was given up")
+                            .isPresent());
         }
     }
 }

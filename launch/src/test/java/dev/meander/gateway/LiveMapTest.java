@@ -190,6 +190,17 @@ class LiveMapTest {
     }
 
     @Test
+    void drawsALayerWhoseNameNoPathCanHold(Rig rig) {
+        Rig.fill(rig.client, "..", 3000, -45, -100, "");
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#-44.5,-99.5,6");
+        browser.findElement(By.id("shown")).sendKeys("..\n");
+        Rig.await("the items are counted", () -> text("#in-view").startsWith("3K items in view"));
+        Rig.await("the tiles are drawn", LiveMapTest::tilesShowItems);
+        browser.get("about:blank");
+    }
+
+    @Test
     void whatIsNoLongerLiveIsNotShownAsCurrent(Rig rig) {
         rig.client.put("fading", "gone", 40, -40.01, new byte[0]);
         rig.client.put("fading", "kept", 40, -39.99, new byte[0]);

@@ -250,15 +250,18 @@ public final class RespConnection extends Connection {
             slot.reply = out.take();
             return;
         }
-        slots.remove();
         if (slot.begun) {
             byte[] whole = out.take();
             if (whole[0] != ':') {
-                reset();
+                // No client takes a line without its end for a number. The slot stays, so that no later reply follows.
+                outbox.send(out.add(Arrays.copyOf(whole, whole.length - "\r\n".length())));
+                outbox.sendGathered();
+                closeWhenSent();
                 return;
             }
             out.add(Arrays.copyOfRange(whole, 1, whole.length));
         }
+        slots.remove();
         for (Slot next = slots.peek(); next != null && next.reply != null; next = slots.peek()) {
             out.add(next.reply);
             release(next.reply.length);

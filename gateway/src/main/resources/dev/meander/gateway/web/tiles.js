@@ -1,10 +1,12 @@
 // Draws a layer from the gateway's vector tiles.
 
-import {call} from './view.js';
+import {api, call} from './view.js';
 
 /** Twice Leaflet's usual size, so a tile is of one zoom less than the map. */
 const TILE_PIXELS = 512;
 const EXTENT = 4096;
+/** As in a crowded vector tile: 32 by 32 cells. */
+const CELL_LEVELS = 5;
 export const DOT = {radius: 3, weight: 1, color: '#0b1220', fillColor: '#ffe9a8', fillOpacity: 1};
 
 export const TileLayer = L.GridLayer.extend({
@@ -17,7 +19,9 @@ export const TileLayer = L.GridLayer.extend({
 
   createTile({x, y, z}, done) {
     const canvas = Object.assign(document.createElement('canvas'), {width: TILE_PIXELS, height: TILE_PIXELS});
-    this.shown.set(canvas, {path: `v1/tiles/${encodeURIComponent(this.layer)}/${z - 1}/${x}/${y}.mvt`});
+    // A browser would take the names . and .. out of a path.
+    const source = /^\.\.?$/.test(this.layer) ? gridPoints : tilePoints;
+    this.shown.set(canvas, {load: () => source(this.layer, z - 1, x, y)});
     this.paint(canvas).catch(this.onError).then(() => done(null, canvas));
     return canvas;
   },
@@ -29,10 +33,23 @@ export const TileLayer = L.GridLayer.extend({
 
   paint(canvas) {
     const tile = this.shown.get(canvas);
-    return tile.painting ??= call(tile.path).then(response => response.arrayBuffer())
-      .then(bytes => draw(canvas, pointsOf(new Uint8Array(bytes)))).finally(() => tile.painting = null);
+    return tile.painting ??= tile.load().then(points => draw(canvas, points)).finally(() => tile.painting = null);
   },
 });
+
+async function tilePoints(layer, z, x, y) {
+  const response = await call(`v1/tiles/${encodeURIComponent(layer)}/${z}/${x}/${y}.mvt`);
+  return pointsOf(new Uint8Array(await response.arrayBuffer()));
+}
+
+/** A point for each cell of the tile that has items. */
+async function gridPoints(layer, z, x, y) {
+  const crs = L.CRS.EPSG3857, corner = (x, y) => crs.pointToLatLng(L.point(x, y).multiplyBy(256), z);
+  const {lat: north, lng: west} = corner(x, y), {lat: south, lng: east} = corner(x + 1, y + 1);
+  const {cells} = await api(`v1/grid?${new URLSearchParams({layer, south, west, north, east, zoom: z + CELL_LEVELS})}`);
+  return cells.filter(cell => cell.x >> CELL_LEVELS === x && cell.y >> CELL_LEVELS === y).map(({lat, lon, count}) =>
+    ({...crs.latLngToPoint(L.latLng(lat, lon), z).divideBy(256).subtract([x, y]).multiplyBy(EXTENT), count}));
+}
 
 function draw(canvas, points) {
   const pen = Object.assign(canvas.getContext('2d'), {fillStyle: DOT.fillColor, strokeStyle: DOT.color});
