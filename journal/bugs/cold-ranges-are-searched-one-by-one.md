@@ -13,7 +13,7 @@ The client then gives all the rest to one server, if one holds it all. So every 
 
 **It is older.** The seed passes on c25424ec only because both searches within the barrier fail in this way there, so nothing is restored.
 
-**Fix.** A search that stops for the disk also holds the ranges that it would come to next, up to its allowance of bytes or 32 ranges, and has them read together (`LeasedGround.holdAhead`). A nearest search is unchanged.
+**Fix.** A search that stops for the disk also holds the ranges that it would come to next, up to its allowance of bytes or 32 ranges, and has them read together (`LeasedGround.holdAhead`).
 
 **Not taken.** The client could ask for several spans at once, which gains a factor of four at most.
 
@@ -23,4 +23,6 @@ The client then gives all the rest to one server, if one holds it all. So every 
 
 **The fix had a bug,** which CI caught in `SmallColdRangesScenarioTest`. Where no two pieces fit in memory, what a search read ahead pushed out the piece that it stood at, in every round. Only a request's first round now reads into further ranges.
 
-**Nearest searches.** Holding ranges ahead in ever wider circles was built, and left out, since no test failed without it. `soDoesANearestSearch` crosses the same cold ranges, with a filter and without, and passes either way. So that case is known only from reading.
+**Nearest searches.** They now hold ranges ahead too, in ever wider circles (`holdAround`). That was first left out, since no test failed without it: in a town, each wider circle meets many more ranges anyway. Along a road it meets only a few. A filtered search of 300 such items took twelve reads in a row, and now takes seven, where a circle takes four. `soDoesOneAlongARoad` fails without it. A cold nearest search may now read its whole allowance of bytes in a round, where it read less.
+
+Any search still fails if its reads take longer than the retention, as both kinds did with 1,500 items, reads of 50 ms and a retention of 1 s.

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Clause;
+import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Read.Terms;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Result;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -49,18 +52,40 @@ class ColdRangesScenarioTest {
         stage.cluster.machines.forEach(machine -> machine.drive.indexBytes = 8_000_000);
         stage.world.runFor(10 * SECONDS);
 
+        findsNoneNearest();
+        findsAll(new Question(Kind.SEARCH, stage.town.whole(), List.of(), null, ITEMS, true, true));
+    }
+
+    /** Each wider circle meets only a few more ranges, and the retention has time for nine reads in a row. */
+    @Test
+    void soDoesOneAlongARoad() {
+        Point centre = stage.town.whole().centre();
+        populate(i -> new Point(centre.lat(), centre.lon() + i * 0.013 / ITEMS));
+        for (Machine machine : stage.cluster.machines) {
+            machine.drive.readNanos = 90 * MILLIS;
+            machine.drive.indexBytes = 8_000_000;
+        }
+        stage.world.runFor(10 * SECONDS);
+
+        findsNoneNearest();
+    }
+
+    private void findsNoneNearest() {
         Terms unmet = new Terms(List.of(new Clause("s", "=", "red")), null, null);
         Result result = stage.client.readNow(
                 new Question(Kind.SEARCH, stage.town.whole(), List.of(), null, 3, true, true, unmet));
 
         assertThat(result.error()).isNull();
         assertThat(result.hits()).isEmpty();
-        findsAll(new Question(Kind.SEARCH, stage.town.whole(), List.of(), null, ITEMS, true, true));
     }
 
     private void populate() {
+        populate(_ -> stage.town.place());
+    }
+
+    private void populate(IntFunction<Point> places) {
         for (int i = 0; i < ITEMS; i++) {
-            stage.save(new Edit(Stage.bike(i), stage.town.place(), 2000, Condition.NONE));
+            stage.save(new Edit(Stage.bike(i), places.apply(i), 2000, Condition.NONE));
         }
         stage.rest();
         stage.cluster.machines.forEach(machine -> machine.drive.readNanos = 20 * MILLIS);

@@ -30,6 +30,8 @@ final class LeasedGround implements Ground {
     /** Each takes a read of its own. */
     private static final int MAX_RANGES_AHEAD = 32;
 
+    private static final double LEAST_AHEAD_METERS = 32;
+
     /** Of pages and the gaps between them, which bounds how long a search holds its locks. */
     private static final int MAX_PIECES = 4096;
 
@@ -92,8 +94,13 @@ final class LeasedGround implements Ground {
     void wantAbsent(boolean nearestFirst, long bytes) {
         Stop at = requireNonNull(stop);
         // A further round means that the first brought nothing: what it read ahead has pushed out what it needed.
-        if (!nearestFirst && ranges.rounds() == 0) {
-            holdAhead(at, bytes);
+        if (ranges.rounds() == 0) {
+            int mostRanges = ranges.held().size() + MAX_RANGES_AHEAD;
+            if (nearestFirst && at.wanted instanceof Vicinity near) {
+                holdAround(near, at.absent, bytes, mostRanges);
+            } else {
+                var _ = holdAhead(at.wanted, at.absent.start(), bytes, mostRanges);
+            }
         }
         ColdPlan plan = plan(at.wanted, nearestFirst);
         for (Replica replica : ranges.held()) {
@@ -104,12 +111,23 @@ final class LeasedGround implements Ground {
         }
     }
 
-    /** Holds the ranges that the search would come to within so many bytes, so that small ones are read together. */
-    private void holdAhead(Stop at, long bytes) {
+    /** As {@link #holdAhead}, in ever wider circles. */
+    private void holdAround(Vicinity wanted, Span absent, long bytes, int mostRanges) {
+        double radius = wanted.circle().radiusMeters();
+        double meters = Math.max(LEAST_AHEAD_METERS, wanted.circle().minDistanceMeters(absent));
+        do {
+            meters = Math.min(2 * meters, radius);
+        } while (holdAhead(wanted.withRadius(meters), Key.FIRST, bytes, mostRanges) && meters < radius);
+    }
+
+    /**
+     * Holds the ranges that the search would come to within so many bytes, so that small ones are read together. Returns
+     * whether there is room for more.
+     */
+    private boolean holdAhead(Area wanted, Key start, long bytes, int mostRanges) {
         long left = bytes;
-        int mostRanges = ranges.held().size() + MAX_RANGES_AHEAD;
-        for (Span covered : at.wanted.covering()) {
-            Key from = Key.max(covered.start(), at.absent.start());
+        for (Span covered : wanted.covering()) {
+            Key from = Key.max(covered.start(), start);
             while (from.isBefore(covered.end()) && left > 0 && ranges.held().size() < mostRanges) {
                 Part part = firstLeased(from, covered.end());
                 if (part == null) {
@@ -119,6 +137,7 @@ final class LeasedGround implements Ground {
                 from = part.span().end();
             }
         }
+        return left > 0 && ranges.held().size() < mostRanges;
     }
 
     @Override
