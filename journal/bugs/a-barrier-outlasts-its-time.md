@@ -8,8 +8,11 @@
 
 **Fix.** It also asks the others in turn. A restore stops every server, so one that has run since the barrier began rules it out.
 
-**What is left.** If all have restarted and a range is down, that is just what a restore with some servers yet to start looks like.
+**The second fix.** A rolling restart left no such server. A server that starts within a barrier now asks at once, and then answers for the one that told it.
 
-**Cost.** One call at a time from a server that has an overdue barrier.
+**What cannot be fixed.** If all were down at once and a range has no majority, that is a restore of the latest snapshots with some servers yet to start, byte for byte. Lapsing would erase the marks that `recover` needs.
 
-**Test.** `BarrierScenarioTest.aBarrierLapsesAfterARestartThoughAnotherRangeIsDown`. The one after it shows what is left, for which there was no time to try a fix.
+**Cost.** One call at a time from a server that has started within a barrier, until one knows or the barrier ends.
+
+**Test.** `BarrierScenarioTest.aBarrierLapsesAfterARestartThoughAnotherRangeIsDown` and `soItDoesAfterEveryServerHasRestarted`. `rangesThatServeAfterARestoreWaitForTheRecovery` has a rolling restart stand in for half of a restore,
+so its network now loses those answers meanwhile. With all its disks restored no range served, and the test would have shown nothing.

@@ -29,7 +29,6 @@ import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.BarrierRequest;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
@@ -187,7 +186,7 @@ class BarrierScenarioTest {
 
         var error = stage.client.writeNow(Edit.put(bike(0), LYON)).error();
 
-        KnownIssue.shows("snapshot", () -> assertThat(error).isNull());
+        assertThat(error).isNull();
     }
 
     @Test
@@ -378,12 +377,15 @@ class BarrierScenarioTest {
         snapshot(early);
         stage.world.runFor(20 * SECONDS);
         early.forEach(machine -> machine.stop(true));
-        // One at a time, so that a peer vouches for each.
+        // One at a time, so that a peer vouches for each. As in a restore, none hears from one that saw the barrier
+        // begin.
+        lose(message -> message.getRecoveryReply().getBarrier().getSawBegin());
         for (Machine machine : late) {
             machine.stop(true);
             machine.start();
             stage.world.runFor(5 * SECONDS);
         }
+        lose(_ -> false);
         snapshots.forEach(Machine::restore);
         early.forEach(Machine::start);
         stage.world.runFor(120 * SECONDS);

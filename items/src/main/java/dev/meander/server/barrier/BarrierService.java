@@ -40,9 +40,7 @@ public final class BarrierService {
     private final Replicas replicas;
     private final LongConsumer logDone;
 
-    /** This process may run on a restored disk whose marks a recovery will need. */
-    private boolean mayBeRestored = true;
-    /** The first barrier that this process has seen begin. Ids rise with the clock. */
+    /** The first barrier since whose beginning the cluster is known to have run without a stop. Ids rise with the clock. */
     private long firstSeen = Long.MAX_VALUE;
 
     private boolean asking;
@@ -65,8 +63,7 @@ public final class BarrierService {
             reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "a barrier needs `meander upgrade` first"));
         } else {
             if (request.getStep() == Step.PAUSE || request.getStep() == Step.MARK) {
-                mayBeRestored = false;
-                firstSeen = Math.min(firstSeen, request.getId());
+                hasRunSince(request.getId());
             }
             new Round(request, reply).begin();
         }
@@ -80,8 +77,14 @@ public final class BarrierService {
         hasTicked = true;
         for (Replica replica : replicas.all()) {
             Barrier barrier = replica.descriptor().getBarrier();
-            if (Barriers.isInForce(replica.descriptor())
-                    && services.clock().now() >= barrier.getDeadline()
+            if (!Barriers.isInForce(replica.descriptor())) {
+                continue;
+            }
+            // At once, since the server that knows may be the next to restart.
+            if (firstSeen > barrier.getId()) {
+                askWhoSawBegin(barrier.getId());
+            }
+            if (services.clock().now() >= barrier.getDeadline()
                     && replica.leadership().isPresent()) {
                 lapse(replica, barrier.getId());
             }
@@ -89,8 +92,9 @@ public final class BarrierService {
     }
 
     private void lapse(Replica replica, long id) {
+        // A recovery will need the marks of a restored disk.
+        boolean mayBeRestored = firstSeen == Long.MAX_VALUE;
         if (mayBeRestored && !replicas.postRestartRetention.hasSeenAllServe()) {
-            askWhoSawBegin(id);
             return;
         }
         if (lapsed != id) {
@@ -100,12 +104,12 @@ public final class BarrierService {
         propose(replica, Barrier.newBuilder().setId(id));
     }
 
-    /** Asks the servers in turn. A restore stops them all, so one that has run since the barrier began rules it out. */
+    /** Asks the servers in turn. A restore stops them all, so one that has run since the barrier began rules it out, as does any that it has told. */
     private void askWhoSawBegin(long id) {
-        if (asking) {
+        List<Server> servers = services.map().servers();
+        if (asking || servers.isEmpty()) {
             return;
         }
-        List<Server> servers = services.map().servers();
         String address = services.addressOf(
                 servers.get(Math.floorMod(asked++, servers.size())).getId());
         if (address == null) {
@@ -121,8 +125,14 @@ public final class BarrierService {
         asking = true;
         services.calls().call(address, request, CONFIRM_NANOS, reply -> {
             asking = false;
-            mayBeRestored &= !reply.getRecoveryReply().getBarrier().getSawBegin();
+            if (reply.getRecoveryReply().getBarrier().getSawBegin()) {
+                hasRunSince(id);
+            }
         });
+    }
+
+    private void hasRunSince(long id) {
+        firstSeen = Math.min(firstSeen, id);
     }
 
     /** Does nothing while another change of the descriptor is under way. A merge applies only to the generations that it was agreed for. */
