@@ -11,6 +11,9 @@
 
 Excusing every disk with a cut end would be wrong: a snapshot of a running disk may have a torn end too, and would then be recovered from without a warning.
 
-**What is left.** A group of the log may hold several batches, and a damaged one does not say how many. A disk that has lost such a group still counts as restored, so `recover` asks for `--salvage` before it uses that copy.
+**The second fix.** A group of the log may hold several batches, and a damaged one does not say how many. So a disk that had lost such a group still counted as restored. A disk now reports the number of a group's first batch in place of its last.
+Recovery and checkpoints end only between groups, so that proves the same copies old, and a disk without its last group is just one short. It changes no format or message.
 
-**Test.** `DecayedTailScenarioTest`, and the mutations `cut-tail` and `cut-tail-only`.
+Bounding the batches by the bytes that were cut was rejected: a page has room for hundreds, and a snapshot that far behind would have passed. The expected failure tore two batches of separate syncs, which is rightly taken for a restore, so it went.
+
+**Test.** `DecayedTailScenarioTest`, and the mutations `cut-tail` and `cut-tail-only`. In the simulator each batch is a group of its own. `DamageTest.aLogThatLosesItsLastGroupIsOneShortOfWhatItHasReported` has real groups.

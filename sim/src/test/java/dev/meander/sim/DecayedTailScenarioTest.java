@@ -8,11 +8,9 @@ import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.world.DiskImage;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DiskState;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,13 +28,6 @@ class DecayedTailScenarioTest {
     @ValueSource(booleans = {true, false})
     void aDiskThatLacksMoreMayBeARestoredCopy(boolean setAside) {
         assertThat(needsSalvageWithout(2, setAside)).isTrue();
-    }
-
-    /** The log does not say how many batches its damaged end held, so this looks like the case above. */
-    @Test
-    void aDamagedEndOfTwoBatchesNeedsNoSalvage() {
-        boolean needed = needsSalvageWithout(2, false);
-        KnownIssue.shows("salvage", () -> assertThat(needed).as("salvage").isFalse());
     }
 
     private boolean needsSalvageWithout(int batches, boolean setAside) {

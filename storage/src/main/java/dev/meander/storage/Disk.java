@@ -88,7 +88,11 @@ public interface Disk extends BlockGuide {
     /** Called once, before anything else. */
     Recovered recover();
 
-    /** Batches are numbered from 1 over the life of the disk. This is the last one that is safe. */
+    /**
+     * Batches are numbered from 1 over the life of the disk. At the start this is the last one that it has. From then on it is
+     * the first of the last group that is safe. Any copy of the disk has a group wholly or not at all, so that number stands for
+     * the others. And a disk that has lost only its last group is then just one short of it.
+     */
     long syncedBatches();
 
     /** Adds a batch to the log. Callbacks run in order, each once its batch is safe from a loss of power. */

@@ -175,10 +175,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         checkState(!readOnly, "a disk that has lost writes must promise nothing more");
         if (!reporter.stopped()) {
             long number = ++appendedBatches;
-            log.append(batch, () -> {
-                syncedBatches = number;
-                synced.run();
-            });
+            log.append(batch, () -> syncedBatches = number, synced);
         }
     }
 

@@ -14,7 +14,7 @@ final class Log {
     private sealed interface Entry {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Batch(byte[] bytes, Runnable synced) implements Entry {}
+    private record Batch(byte[] bytes, Runnable ifFirst, Runnable synced) implements Entry {}
 
     private record Mark(long checkpoint, Runnable synced) implements Entry {}
 
@@ -51,8 +51,9 @@ final class Log {
         return end;
     }
 
-    void append(byte[] batch, Runnable synced) {
-        queue.add(new Batch(batch, synced));
+    /** @param ifFirst runs before the group's other callbacks, if no batch comes before this one in its group */
+    void append(byte[] batch, Runnable ifFirst, Runnable synced) {
+        queue.add(new Batch(batch, ifFirst, synced));
     }
 
     /** Records that a checkpoint is durable, so that recovery notices if the store loses it. */
@@ -95,13 +96,18 @@ final class Log {
 
     private void commit(List<Entry> group, int bytes) throws IOException {
         space.retryWhileFull(() -> segments.extendTo(writer.endOfGroup(bytes)));
-        List<Runnable> callbacks = new ArrayList<>(group.size());
+        List<Runnable> callbacks = new ArrayList<>(group.size() + 1);
+        boolean first = true;
         SyncMonitor told = monitor;
         told.syncBegan();
         writer.begin(bytes);
         for (Entry entry : group) {
             if (entry instanceof Batch batch) {
                 writer.batch(batch.bytes);
+                if (first) {
+                    callbacks.addFirst(batch.ifFirst);
+                }
+                first = false;
                 callbacks.add(batch.synced);
             } else if (entry instanceof Mark mark) {
                 writer.mark(mark.checkpoint);

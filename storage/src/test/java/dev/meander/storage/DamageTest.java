@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,39 @@ class DamageTest {
         }
         Folders.flipBit(dir.resolve("data/manifest/b"), 20);
         assertThatThrownBy(() -> new Driver(dir, Driver.SMALL)).isInstanceOf(DamagedDiskException.class);
+    }
+
+    /** By that its peers tell a decayed end from a restored copy. */
+    @Test
+    void aLogThatLosesItsLastGroupIsOneShortOfWhatItHasReported() throws IOException {
+        AtomicReference<Runnable> inSync = new AtomicReference<>(() -> {});
+        Segments.Medium medium =
+                new Segments.Medium(64, 1 << 20, _ -> inSync.get().run());
+        long reported;
+        try (Driver driver = new Driver(dir, medium)) {
+            driver.append(new byte[10]);
+            Phaser together = new Phaser(2);
+            inSync.set(() -> {
+                inSync.set(() -> {});
+                together.arriveAndAwaitAdvance();
+                together.arriveAndAwaitAdvance();
+            });
+            driver.disk.append(new byte[10], () -> {});
+            together.arriveAndAwaitAdvance();
+            driver.await(done -> {
+                driver.disk.append(new byte[10], () -> {});
+                driver.disk.append(new byte[10], () -> {});
+                driver.disk.append(new byte[10], done);
+                together.arrive();
+            });
+            reported = driver.disk.syncedBatches();
+        }
+        Folders.flipBit(dir.resolve(FIRST_SEGMENT), 2 * Sector.PAGE_BYTES + 30);
+        try (Driver driver = new Driver(dir, medium)) {
+            assertThat(driver.recovered.doubtfulTail()).isTrue();
+            assertThat(driver.recovered.batches()).hasSize(2);
+            assertThat(driver.disk.syncedBatches()).isEqualTo(reported - 1);
+        }
     }
 
     @Test

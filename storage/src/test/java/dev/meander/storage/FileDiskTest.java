@@ -56,7 +56,13 @@ class FileDiskTest {
         Map<Integer, List<String>> read = new TreeMap<>();
         try (Driver driver = new Driver(dir, Segments.Medium.STANDARD)) {
             for (int i = 1; i <= 205; i++) {
-                driver.disk.append(model.batch(i == 203 ? 9 << 20 : i), () -> synced.add(driver.disk.syncedBatches()));
+                long number = i;
+                // A checkpoint ends a group.
+                long firstOfTen = (i - 1) / 10 * 10 + 1;
+                driver.disk.append(model.batch(i == 203 ? 9 << 20 : i), () -> {
+                    assertThat(driver.disk.syncedBatches()).isBetween(firstOfTen, number);
+                    synced.add(number);
+                });
                 if (i % 10 == 0) {
                     driver.disk.checkpoint(model.changes(500), () -> {});
                     expected.add(model.rows(Span.ALL));

@@ -527,7 +527,7 @@ public final class RollbackDetector {
     }
 
     private void provedOldBy(long node, long seenSyncs) {
-        // A restored copy may have a torn end too, and only one batch is sure to fit in what was cut.
+        // A restored copy may have a torn end too, but what was cut is one group, which counts as its first batch.
         if (cutTail && seenSyncs > syncsAtBoot + 1) {
             cutTail = false;
             changed = true;
