@@ -23,13 +23,16 @@ A model testing the doors then found closes that the rule missed, each of which 
 | `GEOADD CH`, or a write behind a read | The looks began with the write, and the wait was spent in the read. | They run while any call does. |
 | A read behind a write | One waiting command stopped the reading of the socket, and with it the count. | A connection reads on until 4 KiB wait undecoded. With 64 KiB, 700 long pipelines filled a small gateway. |
 | TLS, closed without a FIN | Only the socket's end counted. | So does `close_notify`. |
-| `QUIT` just before the close | Any byte started the count anew. | So few bytes do not undo a wait. Counting looks without a reply was tried first, and refused the writes of a steady `producer \| nc -N`. |
+| `QUIT` just before the close | Any byte started the count anew. | See below. |
 
-That left a caller who waited for one write, sent another command, and closed at once, as one with a shared connection does. Nothing that it sends tells it from a steady pipe into `nc -N`. But a socket that nobody reads answers any byte with a reset.
-So the gateway sends the start of the write's reply early: `100 Continue`, or the `:` with which Redis answers every write that succeeds. It abandons the writes if the socket is then reset, and begins no further request for 0.1 s. A keep-alive probe would not do, since it has no data.
+That left a caller who waited for one write, sent another command, and closed at once, as one with a shared connection does. Nothing that it sends tells it from a steady pipe into `nc -N`.
 
-This misses a caller whose reset never comes, or comes over 0.1 s late, and a gateway without epoll sees the reset only at its next reply.
+We first sent such a caller the start of its reply early, `100 Continue` or Redis's `:`, and abandoned its writes if a reset came back. A model testing the clients showed that ioredis, asyncio over TLS and any relay read that byte and send no reset: each had a later put deleted, 4 times of 4.
+And a pipe whose write then failed lost its error, since no bytes begin both a number and an error.
 
-**Cost.** If such a Redis write then fails, a caller who still reads gets the error without its line end, and no later reply. At first it got only a reset, as a model reading the fix pointed out. No bytes begin both a number and an error, and urgent data would corrupt the stream behind a firewall that clears its flag. A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
+So the probe is gone. Four looks without a reply count as a wait too, whatever the caller sends meanwhile.
 
-**Test.** `HungUpCallersTest`, whose `norIsWhatACallerGaveUpBehindAProxy` is expected to fail: on the wire that caller is a pipe which still waits. Also `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.
+**Cost.** A slow pipe into `nc -N` that ends just while the cluster has kept it waiting for 0.1 s gets errors for the writes that no server has yet. We had once undone the same rule for that, but a refusal is better than a lost write.
+A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back. A caller that both got a reply and sent a command in its last 0.1 s has not waited.
+
+**Test.** `HungUpCallersTest`, and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.

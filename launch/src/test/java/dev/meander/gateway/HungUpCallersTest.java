@@ -7,7 +7,6 @@ import dev.meander.client.ClientOptions;
 import dev.meander.client.Item;
 import dev.meander.net.Credentials;
 import dev.meander.net.Security;
-import dev.meander.testkit.KnownIssue;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,8 +79,9 @@ class HungUpCallersTest {
                 Http http = new Http(gateway);
                 int redis = gateway.respAddress().getPort();
                 try (Socket waiting = delete(http, Http.item("awaited", "a"));
-                        Socket pipe = Http.open(redis, "GEOADD piped 2 1 first\r\n")) {
+                        Socket pipe = Http.open(redis, "GEOADD piped 2 1 first\r\nGEOADD piped 2 1 last\r\n")) {
                     waiting.shutdownOutput();
+                    pipe.shutdownOutput();
                     try (Socket _ = delete(http, Http.item("deleted", "a"));
                             Socket _ = delete(http, "/v1/layers/dropped");
                             Socket _ = Http.open(redis, "ZREM removed a b\r\n");
@@ -101,8 +100,6 @@ class HungUpCallersTest {
                                 .getOutputStream()
                                 .write("GET /v1/layers HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
                     }
-                    pipe.getOutputStream().write("GEOADD piped 2 1 last\r\n".getBytes(UTF_8));
-                    pipe.shutdownOutput();
                     Thread.sleep(200);
                     rig.signal("n1", "CONT");
                     assertThat(pipe.getInputStream().readAllBytes())
@@ -132,7 +129,7 @@ class HungUpCallersTest {
 
     /** The cluster never answers. */
     @Test
-    void aPipeThatHasBeenSentTheStartOfANumberIsStillToldWhyItsWriteFailed() throws Exception {
+    void aPipeThatEndsWhileItIsKeptWaitingIsToldOfEachWrite() throws Exception {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 Gateway gateway = Gateway.start(new GatewayConfig(
                         ClientOptions.of("127.0.0.1:" + silent.getLocalPort()).withTimeout(Duration.ofSeconds(4)),
@@ -146,7 +143,7 @@ class HungUpCallersTest {
             pipe.getOutputStream().write("GEOADD l 2 1 last\r\n".getBytes(UTF_8));
             pipe.shutdownOutput();
 
-            assertThat(pipe.getInputStream().readAllBytes()).asString(UTF_8).contains("-ERR unavailable");
+            assertThat(pipe.getInputStream().readAllBytes()).asString(UTF_8).matches("(-ERR unavailable.*\r\n){2}");
         }
     }
 
@@ -166,12 +163,7 @@ class HungUpCallersTest {
                 proxy.getInputStream().transferTo(OutputStream.nullOutputStream());
             }
 
-            Optional<Item> item = rig.client.get("proxied", "a");
-            KnownIssue.shows(
-                    "the item whose delete was given up",
-                    () -> assertThat(item)
-                            .as("the item whose delete was given up")
-                            .isPresent());
+            assertThat(rig.client.get("proxied", "a")).isPresent();
         }
     }
 }

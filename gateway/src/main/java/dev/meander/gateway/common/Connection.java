@@ -92,9 +92,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         return busy();
     }
 
-    /** If the next reply is that of a write, sends some bytes of it now, which say nothing of its outcome. */
-    protected abstract void beginReply();
-
     /** Whether a long silence is no reason to close. */
     protected abstract boolean mayIdle();
 
@@ -238,11 +235,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         advancing = true;
         try {
-            while (!closing
-                    && !waiting.isEmpty()
-                    && channel.isWritable()
-                    && !hangUp.isInDoubt()
-                    && offer(waiting.peek())) {
+            while (!closing && !waiting.isEmpty() && channel.isWritable() && offer(waiting.peek())) {
                 ReferenceCountUtil.release(waiting.poll());
             }
         } catch (RuntimeException | Error e) {
@@ -335,6 +328,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             });
         }
         return channel.write(message).addListener(resetOnFailure);
+    }
+
+    /** For a reply that is kept back only because the caller is not reading. */
+    public final void answered() {
+        hangUp.sent();
     }
 
     public final void closeWhenSent() {

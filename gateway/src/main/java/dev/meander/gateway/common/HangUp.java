@@ -3,7 +3,6 @@ package dev.meander.gateway.common;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -14,36 +13,22 @@ import java.util.function.BooleanSupplier;
  * waits. The wait before the close tells them apart. It is counted in looks at the socket and not in time, since a busy
  * gateway may read a request long before the close that came with it.
  *
- * <p>A caller that has waited for one call, sent another and then closed may be either. It is <em>in doubt</em>, and is told
- * by what the next bytes do to it: a socket that nobody reads any more answers with a reset.
+ * <p>A caller that went on sending while it was kept waiting may be either, and nothing tells which: many clients and proxies
+ * read on after they have given up. It is taken to have gone, since one that has not is told so and can send its writes again.
  */
 final class HangUp implements BooleanSupplier {
     private static final long LOOK_MILLIS = 25;
     private static final int LOOKS = 4;
-    /** Those of Redis's QUIT. A caller that has waited, and then says no more than that, has still waited. */
-    private static final int GOODBYE_BYTES = 14;
-    /** A state of Linux's sockets. */
-    private static final int TCP_CLOSE = 7;
 
     private final Connection connection;
     private final Channel channel;
     /** Since the caller last sent anything. */
     private int quietLooks;
-    /** Since it was last sent anything. */
+    /** Since it was last sent anything, or until it closed. */
     private int unansweredLooks;
-    /** Since it last had no call in progress. */
-    private int busyLooks;
 
     private boolean watching;
     private boolean inputEnded;
-    private Doubt doubt = Doubt.NONE;
-
-    private enum Doubt {
-        NONE,
-        NOTHING_SENT,
-        AWAITING_RESET,
-        SETTLED
-    }
 
     HangUp(Connection connection, Channel channel) {
         this.connection = connection;
@@ -52,19 +37,12 @@ final class HangUp implements BooleanSupplier {
 
     @Override
     public boolean getAsBoolean() {
-        return isClosed() && (quietLooks >= LOOKS || (busyLooks >= LOOKS && isReset()));
+        return isClosed() && (quietLooks >= LOOKS || unansweredLooks >= LOOKS);
     }
 
-    /** No further request may begin meanwhile. */
-    boolean isInDoubt() {
-        return doubt == Doubt.NOTHING_SENT || doubt == Doubt.AWAITING_RESET;
-    }
-
-    /** For when any call may have begun or ended: a write may wait behind it. */
+    /** For when any call may have begun: a write may wait behind it. */
     void watch() {
-        if (!connection.working()) {
-            busyLooks = isClosed() ? busyLooks : 0;
-        } else if (!watching) {
+        if (connection.working() && !watching && !isClosed() && Math.min(quietLooks, unansweredLooks) < LOOKS) {
             watching = true;
             var _ = channel.eventLoop().schedule(this::look, LOOK_MILLIS, MILLISECONDS);
         }
@@ -73,51 +51,25 @@ final class HangUp implements BooleanSupplier {
     /** Takes the number of bytes that have come, or 0 for the end of the input. */
     void received(int bytes) {
         if (bytes == 0) {
-            if (!inputEnded && connection.working() && busyLooks >= LOOKS && quietLooks < LOOKS) {
-                doubt = Doubt.NOTHING_SENT;
-                watch();
-            }
             inputEnded = true;
-        } else if (quietLooks < LOOKS || bytes > GOODBYE_BYTES || !connection.working()) {
+        } else {
             quietLooks = 0;
         }
     }
 
     void sent() {
-        unansweredLooks = 0;
-        if (doubt == Doubt.NOTHING_SENT) {
-            doubt = Doubt.AWAITING_RESET;
-            var _ = channel.eventLoop().schedule(this::settle, LOOKS * LOOK_MILLIS, MILLISECONDS);
+        if (!isClosed()) {
+            unansweredLooks = 0;
         }
-    }
-
-    private void settle() {
-        doubt = Doubt.SETTLED;
-        connection.advance();
     }
 
     private void look() {
         watching = false;
-        if (!connection.working() || !channel.isActive()) {
-            return;
+        if (connection.working() && !isClosed() && channel.config().isAutoRead()) {
+            quietLooks++;
+            unansweredLooks++;
         }
-        unansweredLooks++;
-        if (doubt == Doubt.NOTHING_SENT && unansweredLooks >= LOOKS) {
-            connection.beginReply();
-        } else if (doubt == Doubt.NOTHING_SENT || (!inputEnded && quietLooks < LOOKS)) {
-            if (!inputEnded && channel.config().isAutoRead()) {
-                quietLooks++;
-                busyLooks = Math.min(busyLooks + 1, LOOKS);
-            }
-            watch();
-        }
-    }
-
-    /** After the end of the input no read tells of a reset. Without epoll, only a write does. */
-    private boolean isReset() {
-        return !channel.isActive()
-                || (channel instanceof EpollSocketChannel socket
-                        && socket.tcpInfo().state() == TCP_CLOSE);
+        watch();
     }
 
     private boolean isClosed() {

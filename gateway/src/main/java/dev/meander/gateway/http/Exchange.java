@@ -351,19 +351,8 @@ final class Exchange {
         packedBody = route.takesBody() && Gzip.isUsed(request.headers());
         checkBodySize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {
-            sendContinue();
+            connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
-    }
-
-    void beginReply() {
-        if (requireNonNull(route).access() == Access.WRITE
-                && !request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-            sendContinue();
-        }
-    }
-
-    private void sendContinue() {
-        connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
 
     private void append(ByteBuf content) {

@@ -109,13 +109,6 @@ public final class HttpConnection extends Connection {
     }
 
     @Override
-    protected void beginReply() {
-        if (exchange != null) {
-            exchange.beginReply();
-        }
-    }
-
-    @Override
     protected boolean mayIdle() {
         return busy() && channel.isWritable();
     }

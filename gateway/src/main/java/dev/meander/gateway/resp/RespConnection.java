@@ -18,7 +18,6 @@ import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Principal;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -59,8 +58,6 @@ public final class RespConnection extends Connection {
     /** A command's place in the order of replies. */
     private static final class Slot {
         byte @Nullable [] reply;
-        boolean ofWrite;
-        boolean begun;
     }
 
     private RespConnection(Worker worker, Channel channel, DropsInDoubt drops) {
@@ -138,16 +135,6 @@ public final class RespConnection extends Connection {
         return runningWeight > 0;
     }
 
-    /** Redis has no interim reply, but every write that succeeds is answered by an integer. */
-    @Override
-    protected void beginReply() {
-        Slot next = slots.peek();
-        if (next != null && next.ofWrite && !next.begun) {
-            next.begun = true;
-            outbox.send(worker.scratch().add(':'));
-        }
-    }
-
     @Override
     protected boolean mayIdle() {
         return isLoggedIn() && (!slots.isEmpty() || !holdsMemory());
@@ -190,7 +177,6 @@ public final class RespConnection extends Connection {
     private void run(Command command, Arguments arguments, int weight) {
         long startNanos = System.nanoTime();
         Slot slot = newSlot();
-        slot.ofWrite = command.kind() == Command.Kind.WRITE;
         runningKind = weight > 0 ? command.kind() : runningKind;
         runningWeight += weight;
         worker.commandWeight().addAndGet(weight);
@@ -249,17 +235,6 @@ public final class RespConnection extends Connection {
             hold(out.size());
             slot.reply = out.take();
             return;
-        }
-        if (slot.begun) {
-            byte[] whole = out.take();
-            if (whole[0] != ':') {
-                // No client takes a line without its end for a number. The slot stays, so that no later reply follows.
-                outbox.send(out.add(Arrays.copyOf(whole, whole.length - "\r\n".length())));
-                outbox.sendGathered();
-                closeWhenSent();
-                return;
-            }
-            out.add(Arrays.copyOfRange(whole, 1, whole.length));
         }
         slots.remove();
         for (Slot next = slots.peek(); next != null && next.reply != null; next = slots.peek()) {
