@@ -35,6 +35,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One broken link left drops half done](a-drop-sticks-on-a-broken-link.md)
 - [`recover` let a drop take items that were put after their home's cut](a-drop-takes-later-puts-of-a-damaged-home.md)
 - [An upsert that added to a field brought back the number of a dropped item](a-dropped-sum-comes-back.md)
+- [A drop's records for the feed counted against no limit](a-drops-records-had-no-limit.md)
 - [A failing device passed for a full one](a-failing-device-passed-for-a-full-one.md)
 - [A feed goes on past a restore of all disks](a-feed-goes-on-past-restored-disks.md)
 - [A feed went on past a restore without a barrier](a-feed-went-past-a-restore-without-a-barrier.md)
@@ -52,6 +53,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A gateway went on trying a write whose caller had hung up](a-gateway-retried-for-callers-that-had-gone.md)
 - [A get missed a saved item after a lone server's disk had hung](a-get-missed-an-item-after-a-hung-disk.md)
 - [A good cursor was refused as that of another cluster](a-good-cursor-was-of-another-cluster.md)
+- [A Kafka transform that removes the value was taken to lose it](a-harmless-transform-failed-its-task.md)
 - [A home took its own replica's word for a lost majority](a-home-believed-its-own-replica.md)
 - [A server whose disk hung counted as healthy, so a rolling restart stopped all writes](a-hung-disk-counts-as-healthy.md)
 - [A gateway that was killed ended a part of an answer with a clean close](a-killed-gateway-ends-a-part-cleanly.md)
@@ -70,6 +72,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A loading server left writes to dead ground in doubt](a-loading-server-left-writes-to-dead-ground-in-doubt.md)
 - [One flipped bit made `recover` undo every delete since an old copy](a-loan-undoes-deletes.md)
 - [A paused machine made new items expire at once, if the other servers were down during its pause](a-lone-paused-survivor-expires-early.md)
+- [A watch with many first items held up the others](a-long-listing-held-up-other-watches.md)
 - [A loss of power took the history's folder](a-loss-of-power-took-the-historys-folder.md)
 - [A disk that had long been replaced was missed after a loss of power](a-lost-disk-was-missed-after-an-outage.md)
 - [A quiet range never repeated a lost confirmation round](a-lost-round-is-never-repeated.md)
@@ -101,6 +104,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`meander patch` with two `--add` of one field applied only the last](a-repeated-add-was-lost.md)
 - [A change of leader left an import's batch in doubt](a-repeated-insert-stayed-in-doubt.md)
 - [A load ended in doubt though its home answered](a-repeated-insert-stays-in-doubt.md)
+- [A follower's refusal passed for its leader's](a-reply-lost-the-hint-of-a-refusal.md)
 - [A restart while half of the clocks had leapt made all items expire early](a-restart-amid-a-leap-expires-all.md)
 - [A partner's restart ended its pair without proof](a-restart-ended-a-pair.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
@@ -157,6 +161,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [An isolated leader kept its range](an-isolated-leader-kept-its-range.md)
 - [An item was both set back and in the file of unsure items](an-item-is-set-back-and-unsure.md)
 - [An old build failed on an upgraded folder with a parser's error](an-old-build-called-a-folder-corrupt.md)
+- [After `upgrade`, the old command line could neither take snapshots nor vouch](an-old-command-line-could-not-snapshot.md)
 - [An old cursor never expired](an-old-cursor-never-expired.md)
 - [Servers obeyed the `recover` of 0.5.0 until the upgrade](an-old-recover-runs-before-the-upgrade.md)
 - [An older copy lent for a bad block, though a newer one was at hand](an-older-copy-lent-for-a-bad-block.md)
@@ -405,6 +410,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [The simulator counted a replaced disk for the quorum](the-checker-counted-a-replaced-disk.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [`anyHasFields` said no across a restore of disks](the-look-for-fields-missed-a-restore.md)
+- [The live map could not draw a layer named `..`](the-map-drew-no-layer-named-by-dots.md)
 - [The live map showed deleted items as current](the-map-showed-the-past-as-current.md)
 - [The simulator blamed a query for going to a replica that was new](the-routing-check-missed-a-new-replica.md)
 - [The simulator took a right answer of `getAll` for stale](the-simulator-timed-many-gets-late.md)
