@@ -6,4 +6,4 @@
 
 **Fix.** The tenure ends there, as at any other removal.
 
-**Test.** None fails without it, and 80 seeds never reached that branch. It takes a displaced replica that returns by a copy from before the split, which was delayed while the part came to the server and left it again.
+**Test.** `SkippedPartScenarioTest`, which plants the mark of the removal. 80 seeds never reached that branch, since it takes a displaced replica that returns by a copy from before the split, which was delayed while the part came to the server and left it again.
