@@ -81,7 +81,10 @@ final class FeedRules {
 
     static boolean mayHaveExpired(History history, long since, Call call) {
         return history.all(Event.Recovery.class).stream()
-                .anyMatch(run -> run.start() <= call.end() && run.end() >= since);
+                        .anyMatch(run -> run.start() <= call.end() && run.end() >= since)
+                // Disks that have all been set back may serve before they are recovered.
+                || history.all(Loss.class).stream()
+                        .anyMatch(loss -> loss.ranges() == null && loss.until() <= call.end() && loss.until() >= since);
     }
 
     private void take(Given change, Call call) {

@@ -53,6 +53,16 @@ class DoctoredFeedsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCursorMayExpireOnceAllDisksHaveBeenSetBack(boolean before) {
+        give("sabd");
+        Event.Call restore = before ? ok(10, 11) : ok(14, 15);
+        story.events.add(new Event.Loss(restore.start(), restore.end(), restore.end(), null, List.of()));
+        story.events.add(new Changes(feed, Story.ended(12, 13, Event.CURSOR_EXPIRED), List.of(), "", false));
+        assertThat(story.broken().contains(Promise.FEED)).isEqualTo(!before);
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, 4, true", "false, 6, false", "true, 4, false"})
     void aPutMayBeMissingOnlyIfItCouldBeFolded(boolean unfolded, int nextSent, boolean holds) {
         String id = Change.of("bikes/f", HERE, "").unfolded() == unfolded ? "f" : "g";
