@@ -63,6 +63,67 @@ class DoubtfulRowsScenarioTest {
         assertOnlyInTheFile(findings);
     }
 
+    /** An import of the file would undo the move. The ranges are dealt with in the order of their keys. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void butNotIfALaterRowOfItIsLent(boolean toParis, boolean lostAWrite) {
+        Point from = toParis ? ROME : PARIS;
+        Point to = toParis ? PARIS : ROME;
+        stage.put(bike(0), from);
+        stage.world.runFor(5 * SECONDS);
+        DiskImage before = best.drive.image.copy();
+        stage.put(bike(0), to);
+        stage.world.runFor(90 * SECONDS);
+        lagging.stop(true);
+        stage.put(bike(lostAWrite ? 0 : 2), to);
+        stage.put(bike(3), from);
+        stage.world.runFor(5 * SECONDS);
+        stopAll();
+        // One spare at a time.
+        operator.passBytes = 1600;
+        showThrough(from, before);
+        best.drive.damage(Span.of(Stage.key(bike(0), to)));
+
+        Findings findings = recover();
+
+        assertThat(served()).contains("b0");
+        assertThat(operator.unsureRows).isEmpty();
+        assertThat(findings.unsure().count()).isZero();
+        assertThat(findings.unsureFiles()).isEmpty();
+        assertThat(findings.setBack().first()).isEqualTo(lostAWrite ? List.of(B0) : List.of());
+    }
+
+    /** The best copy's newest trace of the item is then the note of a move. */
+    @Test
+    void norIfALaterOneShowsThroughTooAndStays() {
+        Point north = new Point(ROME.lat() + 0.1, ROME.lon());
+        DiskImage first = best.drive.image.copy();
+        stage.put(bike(0), ROME);
+        stage.world.runFor(90 * SECONDS);
+        DiskImage second = best.drive.image.copy();
+        lagging.stop(true);
+        stage.put(bike(0), north);
+        stage.put(bike(1), PARIS);
+        stage.world.runFor(5 * SECONDS);
+        stopAll();
+        showThrough(PARIS, first);
+        showThrough(ROME, second);
+        best.drive.damage(Span.of(Stage.key(bike(0), north)));
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertThat(findings.setBack().first()).containsExactly(B0);
+        assertThat(operator.unsureRows).isEmpty();
+    }
+
+    private void showThrough(Point place, DiskImage earlier) {
+        Span block = Span.of(Stage.key(bike(0), place));
+        assertThat(earlier.rows(block)).isNotEmpty();
+        best.drive.damage(block);
+        best.drive.image.rows(block).putAll(earlier.rows(block));
+    }
+
     @Test
     void aHomeWithABadBlockNamesTheLostItemsOfItsOtherRows() {
         stage.put(bike(0), ROME);

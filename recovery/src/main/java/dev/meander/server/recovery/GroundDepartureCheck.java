@@ -24,13 +24,14 @@ import java.util.function.Consumer;
 /**
  * Finds out which of some items had left their keys, by a sound copy of the ground. Those are the items that it lacks,
  * and would refuse as late: it has a later note of them, or its floor has reached their version. Any copy also
- * tells the newest that it has of each.
+ * tells the newest row and the newest note that it has of each. Beside a bad block it may have a row that is older than a note.
  */
 final class GroundDepartureCheck implements Disk.RowReader {
     private final Set<Place> held = new HashSet<>();
     private final Map<ByteString, Long> lastNotes = new HashMap<>();
 
-    private final Map<ByteString, Evidence> newest = new LinkedHashMap<>();
+    private final Map<ByteString, Evidence> newestRows = new LinkedHashMap<>();
+    private final Map<ByteString, Evidence> newestNotes = new LinkedHashMap<>();
 
     private final Set<ByteString> asked;
 
@@ -45,7 +46,8 @@ final class GroundDepartureCheck implements Disk.RowReader {
     }
 
     private RecoveryReply.Builder answer(long floor, List<Place> items) {
-        RecoveryReply.Builder reply = RecoveryReply.newBuilder().addAllEvidence(newest.values());
+        RecoveryReply.Builder reply =
+                RecoveryReply.newBuilder().addAllEvidence(newestRows.values()).addAllEvidence(newestNotes.values());
         for (Place item : items) {
             boolean late = item.getVersion() <= floor || item.getVersion() < lastNotes.getOrDefault(item.getName(), 0L);
             if (late && !held.contains(at(item.getName(), item.getCell()))) {
@@ -81,7 +83,8 @@ final class GroundDepartureCheck implements Disk.RowReader {
                 .setCell(cell)
                 .setVersion(version)
                 .build();
-        newest.merge(name, evidence, BinaryOperator.maxBy(EvidenceOrder.BY_AGE));
+        (kind == Evidence.Kind.ITEM ? newestRows : newestNotes)
+                .merge(name, evidence, BinaryOperator.maxBy(EvidenceOrder.BY_AGE));
     }
 
     private static Place at(ByteString name, long cell) {

@@ -53,10 +53,10 @@ final class Lending {
     private final long batchBytes;
     private final Set<Copy> borrowers = new HashSet<>();
 
-    /** The highest version that is lent of each item, for the range that is being dealt with. */
-    private final Map<ByteString, Long> lent = new HashMap<>();
+    /** The highest version that is lent of each item, to any range. */
+    private final Map<ItemName, Long> lent = new HashMap<>();
 
-    /** Likewise, the highest version that the best copy has, or that is a spare already. */
+    /** For the range that is being dealt with: the highest version that the best copy has, or that is a spare already. */
     private final Map<ByteString, Long> seen = new HashMap<>();
 
     private Spares spares;
@@ -80,6 +80,8 @@ final class Lending {
                 .iterator();
         return session.inTurn(ground, this::lend)
                 .thenCompose(_ -> settleSpares())
+                // An item's later row may have been lent at another key, before its spare was saved or after.
+                .thenRun(() -> report.putBack(lent))
                 .thenCompose(_ -> session.inTurn(plan.revivals().iterator(), this::listLeftOut))
                 .thenCompose(_ -> damageLists.save(Key.FIRST_HOME));
     }
@@ -114,7 +116,6 @@ final class Lending {
     }
 
     private CompletableFuture<Void> lend(Plan.Revival revival) {
-        lent.clear();
         seen.clear();
         Iterator<Plan.Loan> loans = plan.loans().stream()
                 .filter(loan -> revival.span().overlaps(loan.span()))
@@ -167,7 +168,7 @@ final class Lending {
             Map<Boolean, List<Place>> stayed = items.stream().collect(partitioningBy(test));
             List<Place> rows = requireNonNull(stayed.get(true));
             rows.stream()
-                    .filter(row -> !lent.containsKey(row.getName()))
+                    .filter(row -> !isLent(row))
                     .forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.SET_BACK));
             return lend(source, rows)
                     .thenCompose(
@@ -187,14 +188,18 @@ final class Lending {
                 .addAllItems(items);
         return session.ask(loan.best().getNode(), question).thenApply(reply -> {
             Map<ByteString, Long> traces = new HashMap<>();
-            reply.getEvidenceList().forEach(trace -> traces.put(trace.getName(), trace.getVersion()));
+            reply.getEvidenceList().forEach(trace -> traces.merge(trace.getName(), trace.getVersion(), Math::max));
             return item -> item.getVersion() >= traces.getOrDefault(item.getName(), 0L);
         });
     }
 
     private CompletableFuture<?> lend(Spares.Source source, List<Place> items) {
-        items.forEach(item -> lent.merge(item.getName(), item.getVersion(), Math::max));
         return give(source, Lend.newBuilder().addAllItems(items));
+    }
+
+    /** Whether this row is, or a later one of its item. */
+    private boolean isLent(Place row) {
+        return lent.getOrDefault(ItemName.of(row.getName()), 0L) >= row.getVersion();
     }
 
     /** The block may have held what removed an older row of the best copy, which then shows again. Its item may have moved. */
@@ -250,7 +255,7 @@ final class Lending {
             Place item = items.next();
             if (item.getVersion() > seen.getOrDefault(item.getName(), 0L)) {
                 seen.put(item.getName(), item.getVersion());
-                spares.add(item, source, lent.getOrDefault(item.getName(), 0L) >= item.getVersion());
+                spares.add(item, source, isLent(item));
             }
             if (spares.isFull()) {
                 return settleSpares().thenComposeAsync(_ -> addSpares(items, source), session.loop);
@@ -357,6 +362,7 @@ final class Lending {
             return completedFuture(null);
         }
         borrowers.add(source.best());
+        lend.getItemsList().forEach(item -> lent.merge(ItemName.of(item.getName()), item.getVersion(), Math::max));
         lend.setLender(source.lender()).setSpan(Wire.of(source.span()));
         return session.ask(source.best().getNode(), RecoveryRequest.newBuilder().setLend(lend));
     }

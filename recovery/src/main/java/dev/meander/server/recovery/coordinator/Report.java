@@ -105,7 +105,7 @@ final class Report {
         }
     }
 
-    /** These versions are back on the ground, so an import of their items' unsure rows could only set them back further. */
+    /** These versions are back on the ground, or will be founded with it, so an import of their items' unsure rows could only set them back further. */
     void putBack(Map<ItemName, Long> versions) {
         if (!versions.isEmpty()) {
             damageLists.returned(versions.keySet(), file.remove(damageLists.files(), versions));
