@@ -8,4 +8,6 @@
 
 **Fix.** An `ExtractField` or `ReplaceField` that leaves `value` out is known by its settings. Other transforms that remove it still need the cast.
 
-**Test.** `SourceTaskTest.aTransformThatRemovesTheValueMaySpareHeartbeats` and `onlyATransformThatKeepsTheValueMustCastIt`.
+A model testing the connector then found the opposite mistake: `value:string` in any setting passed for a cast, even of a transform that was not listed, and every value was lost. So the listed transforms are now followed in order, each by its type.
+
+**Test.** `SourceTaskTest.aTransformThatRemovesTheValueMaySpareHeartbeats`, `onlyATransformThatKeepsTheValueMustCastIt` and `aTransformedValueMustBeCastForTheStringConverter`.

@@ -83,7 +83,9 @@ public final class MeanderSourceTask extends SourceTask {
         // An added slice has no offset of its own to fail on.
         savedOffset(partitionOf(0));
         takeSavedOffset();
-        trial = config.transformSettings().isEmpty() ? null : new ConverterTrial(config.transformsBytes());
+        trial = config.transforms().isEmpty()
+                ? null
+                : new ConverterTrial(config.transforms().leaveBytesInPlainStruct());
         client = config.connect();
     }
 

@@ -1,15 +1,11 @@
 package dev.meander.kafka;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.net.Security;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -102,40 +98,15 @@ final class SourceConfig extends AbstractConfig {
         if (getBoolean(SNAPSHOT) && !getString(CURSOR).isEmpty()) {
             conflicts.put(CURSOR, CURSOR + " needs " + SNAPSHOT + "=false");
         }
-        if (all.getOrDefault(CONVERTER, "").contains("StringConverter") && transformsBytes()) {
+        if (all.getOrDefault(CONVERTER, "").contains("StringConverter")
+                && transforms().leaveBytesInPlainStruct()) {
             conflicts.put(CONVERTER, LOSES_VALUE);
         }
         return conflicts;
     }
 
-    /** A transform of the value makes a plain struct, whose text has only the address of a byte array. */
-    boolean transformsBytes() {
-        Collection<String> transforms = transformSettings();
-        return transforms.stream().anyMatch(type -> type.contains("$Value"))
-                && transforms.stream().noneMatch(spec -> spec.contains("value:string"))
-                && namesIn(originalsStrings().getOrDefault("transforms", "")).stream()
-                        .noneMatch(this::removesBytes);
-    }
-
-    /** Whether it is one of Connect's transforms, and leaves the field {@code value} out. */
-    private boolean removesBytes(String alias) {
-        Map<String, Object> own = originalsWithPrefix("transforms." + alias + ".");
-        String type = String.valueOf(own.get("type"));
-        List<String> included = namesIn(own.getOrDefault("include", ""));
-        return type.contains("ExtractField$Value")
-                ? !namesIn(own.getOrDefault("field", "")).contains("value")
-                : type.contains("ReplaceField$Value")
-                        && (namesIn(own.getOrDefault("exclude", "")).contains("value")
-                                || (!included.isEmpty() && !included.contains("value")));
-    }
-
-    private static List<String> namesIn(Object list) {
-        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list.toString());
-    }
-
-    Collection<String> transformSettings() {
-        return Maps.filterKeys(originalsStrings(), name -> name.startsWith("transforms."))
-                .values();
+    Transforms transforms() {
+        return new Transforms(originalsStrings());
     }
 
     /** Connect does not validate again the settings that it has stored. */

@@ -263,14 +263,19 @@ class SourceTaskTest {
     @Test
     void aTransformedValueMustBeCastForTheStringConverter() {
         settings.put("value.converter", StringConverter.class.getName());
+        settings.put("transforms", "slim");
         settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
         assertThat(refusals()).singleElement().asString().contains("value:string");
+        settings.put("transforms.cast.type", "org.apache.kafka.connect.transforms.Cast$Value");
         settings.put("transforms.cast.spec", "value:string");
+        assertThat(refusals()).as("with a cast that is not listed").hasSize(1);
+        settings.put("transforms", "cast, slim");
         assertThat(refusals()).isEmpty();
     }
 
     @Test
     void aTransformIsAllowedWhereOnlyTheWorkerNamesTheConverter() {
+        settings.put("transforms", "slim");
         settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
         assertThat(refusals()).isEmpty();
     }
@@ -279,6 +284,7 @@ class SourceTaskTest {
     @ParameterizedTest
     @CsvSource({"ReplaceField$Value,true", "com.example.Slim,true", "ReplaceField$Value,false"})
     void noChangeIsSentThroughAWorkersConverterThatWouldLoseItsValue(String type, boolean ofHeartbeats) {
+        settings.put("transforms", "slim");
         settings.put("transforms.slim.type", type);
         List<String> topic = new ArrayList<>();
 
@@ -295,6 +301,7 @@ class SourceTaskTest {
     })
     void aWorkersConverterThatLosesNothingGetsTheChanges(Class<? extends Converter> type, String excluded, String text)
             throws Exception {
+        settings.put("transforms", "slim");
         settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
         List<String> topic = new ArrayList<>();
 
@@ -321,6 +328,8 @@ class SourceTaskTest {
         "ExtractField,field,value,1",
         "ReplaceField,include,'id, lat',0",
         "ReplaceField,include,'id, value',1",
+        "ReplaceField,renames,value:string_value,1",
+        "HoistField,field,change,0",
         "ReplaceField,exclude,ttl_ms,1"
     })
     void onlyATransformThatKeepsTheValueMustCastIt(String type, String setting, String fields, int refusals) {
