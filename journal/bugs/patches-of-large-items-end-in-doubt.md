@@ -1,4 +1,4 @@
-# A small batch of patches of large items ends in doubt (open)
+# A small batch of patches of large items ends in doubt (partly fixed)
 
 **Found by** a model testing heavy load. [Patches that move such items](moving-patches-exhaust-the-heap.md) end in the same way.
 
@@ -19,4 +19,20 @@ and refused them in its last 4 s.
 It was not kept. By reading, a request is answered only with its slowest patch, so one that takes over 4 s leaves all the others in doubt, and no later refusal clears that. Refusals would have to be reported ahead of the reply, as saved writes are.
 A patch that sets no field also escapes the window, since nothing asks the ground about its item.
 
-**Test.** `LargePatchesScenarioTest`, which is expected to fail. Slow checkpoints stand in for the bytes.
+**The second attempt** was kept. Such patches wait in the home, unlogged, for room in a window of bytes that grows with what the ground finishes (`LargePatches`, `Window`). One that would not finish in time is refused.
+A request is now answered before its client's 4 s are up, with only its unfinished writes in doubt (`WriteReplies`). With the window alone, up to 125 of 300 patches still ended in doubt, for want of that.
+At first a range that was down held the whole window, which `ForwardingScenarioTest` caught.
+
+| Of 300 patches, in doubt with checkpoints of | Before | After |
+|---|---|---|
+| 0.2 s | 128 | 0 |
+| 0.3 s | 194 | 1 |
+| 0.5 s | 232 | 8 |
+| 0.6 s | 265 | 222 |
+
+**Cost.** A hint in a ground range's replies, if its items are large. A burst of such patches takes a few more round trips, and single ones that wait for over about 3 s are refused.
+
+**Left.** With checkpoints of over half a second, a write's entries each wait for one. The window takes such pauses for a failure's stall, and so does not learn how slow the ground is.
+A home also does not know the items' size until their range has answered it once, and a mean hides a few large items among many small ones.
+
+**Test.** `LargePatchesScenarioTest.fewPatchesOfLargeItemsEndInDoubt`, and `SharedRequestScenarioTest.aWriteThatIsStuckLeavesNoOtherOfItsBatchInDoubt`. `patchesOfLargeItemsAreSavedOrRefused` is expected to fail. Slow checkpoints stand in for the bytes.

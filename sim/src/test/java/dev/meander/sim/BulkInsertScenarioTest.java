@@ -374,8 +374,8 @@ class BulkInsertScenarioTest {
                     .toList();
             DropScenarios.call(stage, client -> client.write(Write.put(layer, "i0", 1, 2, new byte[0])))
                     .join();
-            long doubtsEnd = stage.world.now() + (round % 10) * 40 * MILLIS;
-            long stall = (round / 10) * 100 * MILLIS;
+            long doubtsEnd = stage.world.now() + (round % 10) * 40L * MILLIS;
+            long stall = (round / 10) * 100L * MILLIS;
             stage.cluster.network.setCensor(message -> message.hasInsertReply() && stage.world.now() < doubtsEnd
                     ? message.toBuilder()
                             .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "not led here"))

@@ -4,11 +4,15 @@ import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.wire.Message;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +22,34 @@ import org.junit.jupiter.api.Test;
 
 /** Two callers' writes leave their client in one request. */
 class SharedRequestScenarioTest {
+    @Test
+    void aWriteThatIsStuckLeavesNoOtherOfItsBatchInDoubt() {
+        Stage stage = new Stage(1, 6, Map.of());
+        Point far = new Point(1, 2);
+        stage.split(new Key(2L << Key.FACE_SHIFT, 0));
+        DropScenarios.withoutPlanner(stage);
+        stage.placeHomes(stage.cluster.machines.subList(0, 3));
+        stage.place(Stage.key(bike(0), far), stage.cluster.machines.subList(3, 6));
+        long stuck = stage.cluster.rangeOf(Stage.key(bike(0), far)).getId();
+        stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
+                        || (message.getStep().getRange() == stuck
+                                && message.getStep().getStepsCount() > 0)
+                ? Message.getDefaultInstance()
+                : message);
+        SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(3950)));
+
+        List<Outcome> outcomes = new ArrayList<>();
+        hasty.write(
+                IntStream.range(0, 30)
+                        .mapToObj(number -> Edit.put(bike(number), number == 0 ? far : stage.town.place()))
+                        .toList(),
+                outcomes::addAll);
+        stage.cluster.await("the outcomes", 5, () -> !outcomes.isEmpty());
+
+        assertThat(outcomes.getFirst().error()).hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(outcomes.subList(1, 30)).allMatch(Outcome::saved);
+    }
+
     @Test
     void aSavedWriteIsAnsweredWhileTheOtherWaitsForItsGround() {
         Stage stage = new Stage(1, 3, Map.of());

@@ -15,7 +15,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
-import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,7 @@ class StormScenarioTest {
         long began = stage.world.now();
         stage.put(bike(0), HOT);
         assertThat(stage.world.now() - began).isLessThan(100 * MILLIS);
-        KnownIssue.shows("in doubt", () -> assertThat(inDoubt).as("in doubt").isZero());
+        assertThat(inDoubt).as("in doubt").isZero();
     }
 
     private void load(SimClient loader) {

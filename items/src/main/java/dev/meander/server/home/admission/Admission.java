@@ -30,7 +30,7 @@ public final class Admission {
     private static final int OVERLOADED_TICKS = 8;
 
     /** Longer than a slow disk leaves between two syncs, and shorter than an election. */
-    private static final long STANDSTILL_NANOS = 3 * LATE_NANOS;
+    static final long STANDSTILL_NANOS = 3 * LATE_NANOS;
 
     private enum State {
         PROMPT,

@@ -8,6 +8,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.admission.Admission;
+import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller.Step;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -27,6 +28,11 @@ final class GroundTarget implements GroundLink.Waiter {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
     /** A call that has taken this long by way of a {@link Combiner} is repeated without it, to see who is silent. */
     private static final long COMBINED_PATIENCE_NANOS = 1_000_000_000L;
+
+    /** Of its window: what any range takes at once, and for how long its pace counts. */
+    private static final int LEAST_WRITES = 1024;
+
+    private static final long WINDOW_NANOS = 1_000_000_000L;
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -50,6 +56,7 @@ final class GroundTarget implements GroundLink.Waiter {
     private final SecondOpinion secondOpinion;
     private final GroundPace pace = new GroundPace();
     private final Admission admission = new Admission();
+    final Window window;
     private final List<Call> calls = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
     private List<Probe> probes = new ArrayList<>();
@@ -68,6 +75,7 @@ final class GroundTarget implements GroundLink.Waiter {
     private boolean due;
     private boolean probing;
     private boolean notesFull;
+    private int largeItemBytes;
     /** A combined call has come to nothing, so calls go straight to the leader until it answers one. */
     private boolean direct;
     /** The steps that wait have been gathered for as long as a crowd's must be. */
@@ -77,6 +85,7 @@ final class GroundTarget implements GroundLink.Waiter {
         this.services = services;
         this.caller = caller;
         this.secondOpinion = new SecondOpinion(services, caller::relaysTo);
+        this.window = caller.newWindow(LEAST_WRITES, WINDOW_NANOS);
         this.hint = hint;
         this.key = key;
         this.answeredNanos = services.loop().nanos();
@@ -84,7 +93,12 @@ final class GroundTarget implements GroundLink.Waiter {
     }
 
     boolean isIdle() {
-        return calls.isEmpty() && steps.isEmpty() && probes.isEmpty() && !probing && !leader.isResting();
+        return calls.isEmpty()
+                && steps.isEmpty()
+                && probes.isEmpty()
+                && !probing
+                && !leader.isResting()
+                && window.isIdle(services.loop().nanos());
     }
 
     /**
@@ -115,6 +129,7 @@ final class GroundTarget implements GroundLink.Waiter {
         if (admission.admit() && !(admission.isLate() && caller.room.isHalfFull())) {
             return null;
         }
+        window.congest(nowNanos);
         Failure behind = Overload.refuse(
                 services.counters(), WRITES_GROUND_BEHIND, "range " + id() + " is behind with its writes");
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
@@ -128,6 +143,11 @@ final class GroundTarget implements GroundLink.Waiter {
     /** As of the range's last reply. */
     boolean hasTooManyNotes() {
         return notesFull;
+    }
+
+    /** Likewise, the mean size of its items, or 0 if they are small. */
+    int largeItemBytes() {
+        return largeItemBytes;
     }
 
     void add(Step step) {
@@ -157,6 +177,7 @@ final class GroundTarget implements GroundLink.Waiter {
     void tick(long nowNanos) {
         direct |= calls.removeIf(call ->
                 call.combined && nowNanos - call.sentNanos > COMBINED_PATIENCE_NANOS && steps.addAll(call.steps));
+        window.proceed();
         survey();
         if (isDown()) {
             steps.replaceAll(caller.forwarding::lighten);
@@ -328,6 +349,7 @@ final class GroundTarget implements GroundLink.Waiter {
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
         notesFull = reply.getNotesFull();
+        largeItemBytes = reply.getLargeItemBytes();
         direct &= call.combined;
         caller.crowds.asked(hint.getRange(), 1000L * reply.getRestMicros(), now);
         reply.getHintsList().forEach(services.map()::learn);
@@ -371,6 +393,7 @@ final class GroundTarget implements GroundLink.Waiter {
         answeredNanos = services.loop().nanos();
         reply.getStepReply().getHintsList().forEach(services.map()::learn);
         notesFull = reply.getStepReply().getNotesFull();
+        largeItemBytes = reply.getStepReply().getLargeItemBytes();
         lead(asked);
         survey();
         for (Probe probe : waiting) {

@@ -64,7 +64,7 @@ final class Expirer {
                     .setDelete(true)
                     .setBackground(true)
                     .build();
-            home.submit(new HomeLeader.Request(name, delete, Set.of(), result -> running.remove(name)));
+            home.submit(new HomeLeader.Request(name, delete, HomeLeader.Terms.NONE, result -> running.remove(name)));
         }
     }
 }

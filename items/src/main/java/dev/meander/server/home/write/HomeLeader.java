@@ -37,8 +37,17 @@ import org.jspecify.annotations.Nullable;
  * and until a recovery holds the home. Its successor finishes whatever the log says is pending.
  */
 final class HomeLeader {
-    /** @param granted the layers of its caller's grant; none for any other caller */
-    record Request(ItemName name, Write write, Set<String> granted, Consumer<WriteResult> reply) {}
+    /**
+     * What the writes of one call have in common.
+     *
+     * @param granted the layers of its caller's grant; none for any other caller
+     * @param deadlineNanos by then it must be answered, or its caller will doubt all its writes
+     */
+    record Terms(Set<String> granted, long deadlineNanos, boolean paced) {
+        static final Terms NONE = new Terms(Set.of(), Long.MAX_VALUE, false);
+    }
+
+    record Request(ItemName name, Write write, Terms terms, Consumer<WriteResult> reply) {}
 
     final Services services;
     final Replicas replicas;

@@ -18,6 +18,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.ground.StepService;
+import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
@@ -33,6 +34,7 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +76,13 @@ final class ItemWrite implements GroundCaller.Sender {
     private boolean departing;
     private boolean metFloor;
 
-    /** The request that waits to hear whether its ground can take it, if any. */
+    /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
+
+    /** Its part of its ground's {@link Window}, and of that for large items. */
+    private Window.@Nullable Turn turn;
+
+    private Window.@Nullable Turn patchTurn;
 
     /** How many such requests have been handed back. Their verdicts still come. */
     private int handedBack;
@@ -197,7 +204,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 request = new Request(
                         name,
                         Increments.resolve(write(), attributes),
-                        requireNonNull(request).granted(),
+                        terms(),
                         requireNonNull(request).reply());
             } catch (IllegalArgumentException e) {
                 unmet = true;
@@ -206,7 +213,45 @@ final class ItemWrite implements GroundCaller.Sender {
                         : Wire.failure(Failure.Code.CONFLICT, String.valueOf(e.getMessage()));
             }
         }
-        home.log.add(this);
+        int bytes = unmet || !row.exists() || !write().getPatch().getKeepValue()
+                ? 0
+                : home.ground.largeItemBytes(name.groundKey(row.cell()));
+        if (bytes == 0) {
+            home.log.add(this);
+        } else {
+            patchTurn = newTurn(() -> home.log.add(this));
+            home.ground.largePatches.enter(
+                    patchTurn,
+                    bytes,
+                    List.of(name.groundKey(row.cell()), name.groundKey(cell == HomeRow.NOWHERE ? row.cell() : cell)));
+        }
+    }
+
+    private Window.Turn newTurn(Runnable next) {
+        checking = request;
+        return new Window.Turn(terms().deadlineNanos(), refusal -> goOn(refusal, next));
+    }
+
+    private void goOn(@Nullable Failure refusal, Runnable next) {
+        checking = null;
+        if (!home.isCurrent()) {
+            home.end();
+        } else if (refusal == null) {
+            next.run();
+        } else {
+            refuseSoon(refusal);
+        }
+    }
+
+    private void endTurns(boolean finished) {
+        if (turn != null) {
+            turn.end(finished);
+            turn = null;
+        }
+        if (patchTurn != null) {
+            patchTurn.end(finished);
+            patchTurn = null;
+        }
     }
 
     /** Once logged a change can only roll forward, so this is the last chance to refuse it. */
@@ -221,16 +266,19 @@ final class ItemWrite implements GroundCaller.Sender {
             if (handedBack != earlier) {
                 return;
             }
-            checking = null;
             Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
-            if (!home.isCurrent()) {
-                home.end();
-            } else if (failure == null) {
-                inspect(origin);
-            } else {
-                refuseSoon(failure);
-            }
+            goOn(failure, () -> awaitRoom(to == null ? from : to));
         });
+    }
+
+    private void awaitRoom(@Nullable Key ground) {
+        Window window = ground == null || !terms().paced() ? null : home.ground.windowOf(ground);
+        if (window == null) {
+            inspect(row.cell());
+        } else {
+            turn = newTurn(() -> inspect(row.cell()));
+            window.enter(turn, 1);
+        }
     }
 
     /** Its client is about to give up, and would not know that a write which still waits for the check has had no effect. */
@@ -239,7 +287,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 Failure.Code.NOT_SENT,
                 Wire.GROUND_SILENT,
                 "a ground range that the write needs has not answered in time"));
-        if (hurried.equals(checking)) {
+        if (checking != null && hurried.reply().equals(checking.reply())) {
             handedBack++;
             checking = null;
             finish(result);
@@ -278,8 +326,7 @@ final class ItemWrite implements GroundCaller.Sender {
     Failure reserveReceipt() {
         Growth growth =
                 home.state().ledger().growth(row, write(), home.services.clock().now());
-        Failure refusal =
-                home.receipts.reserve(name.layer(), requireNonNull(request).granted(), growth);
+        Failure refusal = home.receipts.reserve(name.layer(), terms().granted(), growth);
         reserved = refusal == null ? growth : Growth.NONE;
         return refusal;
     }
@@ -290,6 +337,10 @@ final class ItemWrite implements GroundCaller.Sender {
         proposed = true;
         // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
         return unmet ? write().toBuilder().setUnmet(true).clearValue().build() : write();
+    }
+
+    private HomeLeader.Terms terms() {
+        return requireNonNull(request).terms();
     }
 
     Write write() {
@@ -338,6 +389,7 @@ final class ItemWrite implements GroundCaller.Sender {
     @Override
     public void stepped(StepReply.Result result, long floor) {
         Pending current = requireNonNull(pending);
+        endTurns(true);
         switch (result) {
             case ARRIVED -> {
                 current.arrived = true;
@@ -435,6 +487,7 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private void answer(WriteResult result) {
+        endTurns(false);
         home.receipts.release(reserved);
         reserved = Growth.NONE;
         Request answered = request;

@@ -2,7 +2,9 @@ package dev.meander.server.home.write;
 
 import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
@@ -14,28 +16,55 @@ import dev.meander.wire.WritesSaved;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the results of each request into its reply. Unrelated writes share a request, so those that are saved are also
- * reported ahead of the reply if that has to wait for others.
+ * reported ahead of the reply if that has to wait for others. And no reply waits until its client would doubt all its writes.
  */
 final class WriteReplies {
     private static final long MIN_PATIENCE_NANOS = 1_000_000;
     private static final long MAX_PATIENCE_NANOS = 50_000_000;
 
+    /** For a tick, and the way to the client and back. */
+    private static final long MARGIN_NANOS = 300_000_000;
+
+    private static final WriteResult UNFINISHED = WriteResult.newBuilder()
+            .setFailure(Wire.failure(Failure.Code.IN_DOUBT, "its home has yet to finish it"))
+            .build();
+
     private final Services services;
+
+    /** Oldest first. */
+    private final Set<Outcomes> unanswered = new LinkedHashSet<>();
+
     private final ArrayDeque<Outcomes> withNews = new ArrayDeque<>();
 
     WriteReplies(Services services) {
         this.services = services;
     }
 
-    /** Nothing is reported ahead if the tag is 0. {@code ended} runs just before the reply leaves. */
+    /** Nothing is reported ahead if the tag is 0. {@code ended} runs once each write has its result. */
     Outcomes begin(int writes, long tag, Caller caller, Runnable ended) {
-        return new Outcomes(writes, tag, caller, ended);
+        Outcomes outcomes = new Outcomes(writes, tag, caller, ended);
+        unanswered.add(outcomes);
+        return outcomes;
+    }
+
+    /** A little less than a client waits for a reply. */
+    long dueNanos() {
+        return services.map().failover().stallNanos() - MARGIN_NANOS;
+    }
+
+    /** Answers the requests that are due, so that only their unfinished writes are in doubt. */
+    void tick(long nowNanos) {
+        unanswered.stream()
+                .takeWhile(outcomes -> nowNanos - outcomes.caller.arrivedNanos() >= dueNanos())
+                .filter(outcomes -> outcomes.missing < outcomes.results.length)
+                .toList()
+                .forEach(Outcomes::answer);
     }
 
     private void reportSaved() {
@@ -66,17 +95,26 @@ final class WriteReplies {
             services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
             results[position] = mayLackHint(result.getFailure()) ? withoutRepeatedHint(result) : result;
             countDown();
-            if (missing > 0 && tag != 0 && !result.hasFailure()) {
+            if (missing > 0 && tag != 0 && !result.hasFailure() && unanswered.contains(this)) {
                 reportSoon(position);
             }
         }
 
         void countDown() {
             if (--missing == 0) {
-                unreported = null;
                 ended.run();
-                caller.accept(Message.newBuilder()
-                        .setWriteReply(WriteReply.newBuilder().addAllResults(List.of(results))));
+                answer();
+            }
+        }
+
+        private void answer() {
+            unreported = null;
+            if (unanswered.remove(this)) {
+                WriteReply.Builder reply = WriteReply.newBuilder();
+                for (WriteResult result : results) {
+                    reply.addResults(requireNonNullElse(result, UNFINISHED));
+                }
+                caller.accept(Message.newBuilder().setWriteReply(reply));
             }
         }
 

@@ -69,7 +69,12 @@ public final class WriteService {
         int requestBytes = request.getSerializedSize();
         WriteReplies.Outcomes outcomes =
                 replies.begin(request.getWritesCount(), progressTag, caller, () -> room.addRequest(-requestBytes));
-        Set<String> granted = grantedLayers(request, caller);
+        long patienceNanos = request.getPatienceMs() * 1_000_000L;
+        boolean hurried =
+                patienceNanos > 0 && patienceNanos < services.map().failover().stallNanos();
+        long deadlineNanos =
+                caller.arrivedNanos() + Math.min(hurried ? patienceNanos : Long.MAX_VALUE, replies.dueNanos());
+        var terms = new HomeLeader.Terms(grantedLayers(request, caller), deadlineNanos, request.getPaced());
         Map<Integer, Runnable> handBacks = new LinkedHashMap<>();
         for (int i = 0; i < request.getWritesCount(); i++) {
             Write write = request.getWrites(i);
@@ -93,20 +98,19 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            HomeLeader.Request one = new HomeLeader.Request(name, write, granted, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, write, terms, result -> {
                 room.leave(bytes);
                 if (!handBacks.isEmpty()) {
                     handBacks.remove(position);
                 }
                 outcomes.set(position, result);
             });
-            if (request.getPatienceMs() > 0) {
+            if (hurried) {
                 handBacks.put(position, () -> leader.handBack(one));
             }
             leader.submit(one);
         }
-        long patienceNanos = request.getPatienceMs() * 1_000_000L;
-        if (!handBacks.isEmpty() && patienceNanos < services.map().failover().stallNanos()) {
+        if (!handBacks.isEmpty()) {
             services.loop()
                     .schedule(
                             patienceNanos, () -> List.copyOf(handBacks.values()).forEach(Runnable::run));
@@ -152,6 +156,7 @@ public final class WriteService {
         room.setPendingBytes(pendingBytes);
         room.setReceiptBytes(receiptBytes);
         ground.tick(nowNanos);
+        replies.tick(nowNanos);
     }
 
     /** Has a home log the changes that are done, without waiting for writes that they could ride with. */
