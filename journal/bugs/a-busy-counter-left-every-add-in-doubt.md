@@ -21,3 +21,7 @@ A model that tried to break the fix kept a line alive with three patient callers
 **Test.** `BusyItemScenarioTest`.
 
 **The fix refused too early.** A model testing a drain on busy cores had adds refused that 0.5.0 saved. A second of growth was enough, though the calls had ten. The limit now begins only once the line also holds half a timeout of work. So a slight lasting excess first waits up to that long. The test is `anExcessThatPassesWellWithinTheTimeoutRefusesNone`. The drain was not run again.
+
+**The fix missed full lines.** A model trying to break it paused all servers for 8 s, or gave the client a timeout of 1 s. Nearly every add then ended in doubt again, for as long as the load lasted.
+A line that holds a whole timeout of calls cannot grow, since its head expires as fast as its tail fills. Now a write whose turn comes with less than twice an add's time left is refused unsent, and that also sets the limit.
+Writes that expire unsent no longer count as the line's pace. The test is `soItIsAfterALongStallAndWithAShortTimeout`.

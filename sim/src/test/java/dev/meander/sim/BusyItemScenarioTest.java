@@ -10,10 +10,14 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.protocol.ItemName;
+import dev.meander.sim.cluster.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes of one item go one at a time, and wait for each other in their client. */
 class BusyItemScenarioTest {
@@ -23,6 +27,7 @@ class BusyItemScenarioTest {
 
     private final Stage stage = new Stage(1, 3, Map.of());
     private final List<Call> calls = new ArrayList<>();
+    private AsyncClient client = stage.client.client;
     private int made;
 
     @Test
@@ -36,6 +41,33 @@ class BusyItemScenarioTest {
         List<Call> late = calls.stream().filter(call -> call.began > settled).toList();
         assertThat(late).allMatch(call -> call.took < (call.error == null ? 2 * SECONDS : 10 * MILLIS));
         assertThat(late.stream().filter(call -> call.error == null).count()).isGreaterThan(10 * SECONDS / each);
+    }
+
+    /** A line that holds a whole timeout of calls cannot grow. */
+    @ParameterizedTest
+    @CsvSource({"10000, 8000", "10000, 12000", "1000, 0", "2000, 0"})
+    void soItIsAfterALongStallAndWithAShortTimeout(int timeoutMillis, int stallMillis) {
+        stage.cluster.machines.forEach(machine -> stage.cluster.network.lag(machine.computer, 3 * MILLIS));
+        long each = timeOfOne();
+        client = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(timeoutMillis))).client;
+        addFor(SECONDS, each / 4);
+        List<Runnable> thaws =
+                stage.cluster.machines.stream().map(Machine::pause).toList();
+        addFor(stallMillis * MILLIS, each / 4);
+        thaws.forEach(Runnable::run);
+        long thawed = stage.world.now();
+        addFor(25 * SECONDS, each / 4);
+        awaitAll();
+
+        assertThat(calls)
+                .filteredOn(call ->
+                        call.error == ErrorCode.OUTCOME_UNKNOWN && call.began + call.took > thawed + 3 * SECONDS)
+                .isEmpty();
+        List<Call> late = calls.stream()
+                .filter(call -> call.began > thawed + 15 * SECONDS)
+                .toList();
+        assertThat(late).allMatch(call -> call.took < (call.error == null ? 2 * SECONDS : 10 * MILLIS));
+        assertThat(late.stream().filter(call -> call.error == null).count()).isGreaterThan(8 * SECONDS / each);
     }
 
     @Test
@@ -86,7 +118,6 @@ class BusyItemScenarioTest {
 
     @Test
     void aPutOutlivesTheAbandonedOneThatItWasFoldedInto() {
-        AsyncClient client = stage.client.client;
         var _ = client.put("gates", "g", 1, 1, new byte[0]);
         var awaited = client.put("gates", "g", 2, 2, new byte[0]);
         var abandoned = client.abandoningChangesIf(() -> true).put("gates", "g", 3, 3, new byte[0]);
@@ -130,7 +161,7 @@ class BusyItemScenarioTest {
     private void add(Runnable then) {
         long began = stage.world.now();
         made++;
-        var _ = stage.client.client.write(ADD).whenComplete((_, thrown) -> {
+        var _ = client.write(ADD).whenComplete((_, thrown) -> {
             calls.add(new Call(
                     began, stage.world.now() - began, thrown == null ? null : ((MeanderException) thrown).code()));
             then.run();

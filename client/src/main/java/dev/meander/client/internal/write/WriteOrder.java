@@ -8,6 +8,7 @@ import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.protocol.ItemName;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,20 +118,48 @@ final class WriteOrder {
         if (pending.stamp != 0 && !pending.shed) {
             tellStamps(pending, outcome.error());
         }
+        end(pending);
+        Line line = pending.shed ? null : lines.remove(pending.write.name);
+        List<PendingWrite> late = line == null || line.waiting.isEmpty() ? List.of() : advance(line, pending, outcome);
+        pending.report(outcome);
+        for (PendingWrite each : late) {
+            each.report(swamped(each.write.name));
+        }
+    }
+
+    private void end(PendingWrite pending) {
         pending.done = true;
         long bytes = pending.bytes();
         for (PendingWrite earlier : pending.superseded) {
             bytes += earlier.bytes();
         }
         giveBack(1 + pending.superseded.size(), bytes);
-        Line line = pending.shed ? null : lines.remove(pending.write.name);
-        if (line != null && !line.waiting.isEmpty()) {
-            lines.put(pending.write.name, line);
-            long now = nanos.getAsLong();
+    }
+
+    /** Releases the first write that has the time to be answered. Gives those before it, which have ended. */
+    private List<PendingWrite> advance(Line line, PendingWrite ended, Outcome outcome) {
+        long now = nanos.getAsLong();
+        MeanderException error = outcome.error();
+        List<PendingWrite> late = new ArrayList<>(0);
+        // An outage says nothing of the item's pace.
+        if (ended.stamp != 0 && (error == null || error.code() != ErrorCode.UNAVAILABLE)) {
             line.limit.moved(line.waiting.size(), line.waiting.getLast().deadlineNanos - now, now);
+            while (!line.waiting.isEmpty() && line.limit.sheds(line.waiting.element().ownDeadlineNanos - now)) {
+                late.add(line.waiting.remove());
+            }
+            late.forEach(this::end);
+        }
+        if (!line.waiting.isEmpty()) {
+            lines.put(ended.write.name, line);
+            line.limit.released(now);
             release.accept(line.waiting.remove());
         }
-        pending.report(outcome);
+        return late;
+    }
+
+    static Outcome swamped(ItemName name) {
+        String reason = "this client's writes of " + name + " come faster than one item takes them";
+        return new Outcome(0, false, Errors.onLoop(ErrorCode.OVERLOADED, reason));
     }
 
     private void tellStamps(PendingWrite pending, @Nullable MeanderException error) {

@@ -59,8 +59,7 @@ public final class Writer implements Lanes.Owner {
     /** False, with nothing done, if too many writes are waiting. */
     public boolean submit(List<WriteSpec> writes, PendingWrite.Caller caller, long deadline) {
         if (!caller.isBulk() && order.isSwamped(writes.get(0).name)) {
-            String reason = "this client's writes of " + writes.get(0).name + " come faster than one item takes them";
-            caller.done(0, new Outcome(0, false, Errors.onLoop(ErrorCode.OVERLOADED, reason)));
+            caller.done(0, WriteOrder.swamped(writes.get(0).name));
             return true;
         }
         if (!order.addAll(writes, caller, deadline, options.maxWrites())) {
