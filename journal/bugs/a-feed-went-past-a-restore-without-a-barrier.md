@@ -50,6 +50,19 @@ The cursor still goes on in these cases, which a barrier rules out.
 - The copies are from before `meander upgrade`. Their ranges log nothing that 0.5.0 could not read.
 - The undone change was under way at the instant of the copy, and the cursor has seen no later one.
 
+The first cannot be fixed. A cursor of 0.5.0 is the same whether or not its last changes are in the copies, and to a leader of 0.5.0 the restore is a restart.
+
+The second was reproduced in the simulator. One range is slow to log a change, and another logs a later one before the copy. The cursor's last record is then in the copies. The item's home had logged the first change too, and makes it again,
+so the feed gives it twice with one version. These fixes were worked out on paper, and none was built:
+
+| Way | Verdict |
+|---|---|
+| Expire a cursor that is past the saved ceilings too | Misses one that was last used within 4 s of the copy. |
+| A digest of each range's last record | A range may get a record between its reply and another's, so an ordinary restart would end good cursors. |
+| Each leader logs an empty record after its last, before it closes that time | Two servers' clocks differ by about as much as a commit takes, so the window stays. |
+| The client has an empty record logged after each round, before it delivers | Right for copies of one instant. But each delivery of every feed and watch waits for a write, and a range with full disks stops them. |
+| The cursor has the last record of each range | Right. But it grows with the ranges, and must follow their splits and merges. |
+
 ## Test
 
-`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. `FeedScenarioTest.soShouldOneThatIsBehindThem` shows the first open case, and is expected to fail.
+`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. `FeedScenarioTest.soShouldOneThatIsBehindThem` and `andSoShouldOneWhoseUndoneChangeWasUnderWay` show the open cases, and are expected to fail.

@@ -15,4 +15,4 @@ For the same reason such a set holds what a backup promises, which is every item
 
 **Cost.** Shares for separate folders need `--name`. Those that 0.4.0 or 0.5.0 wrote without one need `--mixed-shares`.
 
-**Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName`.
+**Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName`. `ReleasedBackupTest.aShareOfABackupThatWasTakenMinutesLaterIsRefused` shows the case of 0.3.0, and is expected to fail.

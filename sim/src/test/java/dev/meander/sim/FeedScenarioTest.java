@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Feed;
 import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
+import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.range.history.HistoryLog;
@@ -749,6 +751,39 @@ class FeedScenarioTest {
         restore(stage, copies);
 
         KnownIssue.shows("not to be null", () -> assertThat(follower.catchUp()).hasMessageContaining("restored"));
+    }
+
+    /** The later of two records is in the copies, and the earlier is not, since its range was slow to log it. */
+    @Test
+    void andSoShouldOneWhoseUndoneChangeWasUnderWay() {
+        Stage stage = twoCities(25, 6, NO_MERGES);
+        List<Machine> slow = stage.cluster.machines.subList(0, 3);
+        List<Machine> others = stage.cluster.machines.subList(3, 6);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.placeHomes(others);
+        stage.place(IN_SYDNEY, others);
+        stage.place(IN_PARIS, slow);
+        Follower follower = follow(stage, false);
+        stage.world.runFor(2 * SECONDS);
+        slow.forEach(machine -> machine.drive.syncNanos = 400 * MILLIS);
+        var underWay = stage.client.client.write(Write.put("bikes", "b0", PARIS.lat(), PARIS.lon(), new byte[0]));
+        stage.world.runFor(20 * MILLIS);
+        stage.put(bike(1), SYDNEY);
+        Map<Machine, DiskImage> copies = Maps.toMap(stage.cluster.machines, machine -> machine.drive.image.copy());
+        stage.cluster.await("the put", 10, underWay::isDone);
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(2);
+        slow.forEach(machine -> machine.drive.syncNanos = MILLIS);
+        stage.cluster.network.setCensor(message -> message);
+
+        restore(stage, copies);
+
+        // The item's home had logged the put, and makes it again.
+        KnownIssue.shows("the changes given", () -> {
+            var _ = follower.catchUp();
+            assertThat(follower.given().changes).as("the changes given").hasSize(2);
+        });
     }
 
     @Test

@@ -2,11 +2,15 @@ package dev.meander.transfer.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.meander.testkit.KnownIssue;
 import dev.meander.transfer.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
@@ -18,11 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReleasedBackupTest {
     @Test
     void isWholeAndHasEveryItem(@TempDir Path dir) throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/backup-0.3.0.zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                Files.copy(zip, dir.resolve(entry.getName()));
-            }
-        }
+        unpack(dir);
 
         Contents backup = Contents.check(dir, 2);
         List<Row> rows = new ArrayList<>();
@@ -37,5 +37,37 @@ class ReleasedBackupTest {
             assertThat(new String(row.value(), UTF_8)).isEqualTo("v" + number);
             assertThat(row.ttl() == null).isEqualTo(number % 2 == 1);
         });
+    }
+
+    /** Its second share is given the times of a later backup. They are also those of a share that was taken in turn. */
+    @Test
+    void aShareOfABackupThatWasTakenMinutesLaterIsRefused(@TempDir Path dir) throws IOException {
+        unpack(dir);
+        Manifest own = Manifest.read(dir, new Share(2, 2));
+        Instant later = own.started().plus(Duration.ofMinutes(10));
+        new Manifest(
+                        own.format(),
+                        own.id(),
+                        own.share(),
+                        null,
+                        null,
+                        own.servers(),
+                        later,
+                        later,
+                        own.slices(),
+                        own.parts())
+                .write(dir);
+
+        KnownIssue.shows(
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> Contents.check(dir, 2)).hasMessageContaining("different backups"));
+    }
+
+    private void unpack(Path dir) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/backup-0.3.0.zip"))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Files.copy(zip, dir.resolve(entry.getName()));
+            }
+        }
     }
 }
