@@ -1,7 +1,10 @@
 package dev.meander.cli;
 
+import com.google.common.collect.Lists;
 import dev.meander.client.MeanderClient;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -12,34 +15,36 @@ final class ExpireCommand extends ClientCommand {
             required = true,
             paramLabel = "TIME",
             description = "A time by which the last machine had gone off, such as 2027-01-08T03:10:00Z.")
-    private OffsetDateTime from = OffsetDateTime.MIN;
+    private List<OffsetDateTime> from = new ArrayList<>();
 
     @Option(
             names = "--off-until",
             required = true,
             paramLabel = "TIME",
-            description = "A time before the first machine came on again.")
-    private OffsetDateTime until = OffsetDateTime.MIN;
+            description = "A time before the first machine came on again. Repeat both options for each further outage,"
+                    + " since a later run leaves alone the items that this one changes.")
+    private List<OffsetDateTime> until = new ArrayList<>();
 
     @Option(names = "--apply", description = "Delete and change the items. Without this they are only counted.")
     private boolean apply;
 
     @Override
     public Integer call() {
-        Outage outage = new Outage(from.toInstant(), until.toInstant());
+        Outages outages = new Outages(
+                Lists.transform(from, OffsetDateTime::toInstant), Lists.transform(until, OffsetDateTime::toInstant));
         try (MeanderClient client = cluster.connect()) {
-            outage.checkAgainst(client.status());
-            outage.takeOff(client, apply);
+            outages.checkAgainst(client.status());
+            outages.takeOff(client, apply);
         }
         terminal()
                 .print(
                         json
-                                ? "{\"deleted\":" + outage.deleted + ",\"shortened\":" + outage.shortened
+                                ? "{\"deleted\":" + outages.deleted + ",\"shortened\":" + outages.shortened
                                         + ",\"applied\":" + apply + "}"
                                 : (apply ? "Deleted: " : "Overdue: ")
-                                        + Terminal.number(outage.deleted)
+                                        + Terminal.number(outages.deleted)
                                         + (apply ? ". Shortened: " : ". To be shortened: ")
-                                        + Terminal.number(outage.shortened)
+                                        + Terminal.number(outages.shortened)
                                         + (apply ? "." : ". Nothing has changed; add --apply for that."));
         return Exit.OK;
     }

@@ -1,6 +1,7 @@
 package dev.meander.cli;
 
 import static dev.meander.cli.Run.on;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -46,10 +48,10 @@ class ExpireCommandTest {
                             .ok()
                             .out())
                     .contains("Overdue: 0. To be shortened: 0.");
-            assertThatThrownBy(() -> new Outage(before, until).takeOff(client, true))
+            assertThatThrownBy(() -> new Outages(List.of(before), List.of(until)).takeOff(client, true))
                     .hasMessageContaining("not all machines were off");
 
-            Outage outage = new Outage(from, until);
+            Outages outage = new Outages(List.of(from), List.of(until));
             outage.takeOff(client, false);
             assertThat(List.of(outage.deleted, outage.shortened)).containsOnly(1L);
             assertThat(client.get("a", "short")).isPresent();
@@ -65,7 +67,7 @@ class ExpireCommandTest {
                     .isCloseTo(HOUR.minus(OUTAGE).minus(Duration.between(from, Instant.now())), Duration.ofSeconds(5));
 
             // The run for the first of two outages makes every item look as if it had been written after the second.
-            Outage second = new Outage(until, until.plusMillis(500));
+            Outages second = new Outages(List.of(until), List.of(until.plusMillis(500)));
             second.takeOff(client, false);
             KnownIssue.shows(
                     "a second outage",
@@ -73,6 +75,65 @@ class ExpireCommandTest {
         } finally {
             cluster.kill();
         }
+    }
+
+    @Test
+    void oneRunTakesEachOfTwoOutagesOffTheItemsFromBeforeIt(@TempDir Path dir) throws InterruptedException {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());
+        cluster.start();
+        try (MeanderClient client = cluster.connect()) {
+            Duration each = Duration.ofSeconds(4);
+            List<String> ids = List.of("first", "second");
+            List<Instant> from = new ArrayList<>();
+            for (String id : ids) {
+                client.write(put(id).ttl(HOUR));
+                from.add(Instant.now().plusSeconds(1));
+                Thread.sleep(each.plusSeconds(2));
+            }
+            List<Instant> until = from.stream().map(start -> start.plus(each)).toList();
+            on(
+                            cluster.dir(),
+                            "expire",
+                            "--off-from",
+                            from.get(0),
+                            "--off-from",
+                            from.get(1),
+                            "--off-until",
+                            until.get(0))
+                    .exits(Exit.INVALID, "needs its --off-until");
+            on(
+                            cluster.dir(),
+                            "expire",
+                            "--off-from",
+                            LONG_AGO,
+                            "--off-until",
+                            LONG_AGO.plus(HOUR),
+                            "--off-from",
+                            from.get(1),
+                            "--off-until",
+                            until.get(1))
+                    .exits(Exit.INVALID, "has been on since");
+            Instant began = Instant.now();
+            List<Duration> before = ids.stream().map(id -> timeLeft(client, id)).toList();
+
+            new Outages(from, until).takeOff(client, true);
+
+            for (int i = 0; i < 2; i++) {
+                Duration taken = before.get(i).minus(timeLeft(client, ids.get(i)));
+                Duration missed = each.multipliedBy(2 - i);
+                assertThat(taken)
+                        .isBetween(
+                                missed.minusSeconds(2),
+                                missed.plus(Duration.between(began, Instant.now()))
+                                        .plusSeconds(1));
+            }
+        } finally {
+            cluster.kill();
+        }
+    }
+
+    private static Duration timeLeft(MeanderClient client, String id) {
+        return requireNonNull(client.get("a", id).orElseThrow().timeLeft());
     }
 
     private static Write put(String id) {

@@ -1,5 +1,9 @@
 package dev.meander.cli;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -15,25 +19,29 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A time in which all machines were off, to be taken off the time left of the items that were written before it. A version
+ * The times in which all machines were off, each to be taken off the time left of the items that were written before it. A version
  * is no lower than the wall clock's microseconds at its server's start, which tells those items from later ones. Each gets a
- * new version here, so a second run leaves it alone.
+ * new version here, so a second run leaves it alone. One run must therefore take all that are past.
  */
-final class Outage {
-    private final Instant from;
-    private final Instant until;
+final class Outages {
+    private final RangeSet<Instant> times = TreeRangeSet.create();
 
     /** What the last {@link #takeOff} has done, or would have. */
     long deleted;
 
     long shortened;
 
-    Outage(Instant from, Instant until) {
-        if (!from.isBefore(until) || until.isAfter(Instant.now())) {
-            throw new IllegalArgumentException("--off-until must be after --off-from, and in the past");
+    /** The two lists pair up. Time that is given twice counts once. */
+    Outages(List<Instant> from, List<Instant> until) {
+        if (from.size() != until.size()) {
+            throw new IllegalArgumentException("each --off-from needs its --off-until");
         }
-        this.from = from;
-        this.until = until;
+        Streams.forEachPair(from.stream(), until.stream(), (start, end) -> {
+            if (!start.isBefore(end) || end.isAfter(Instant.now())) {
+                throw new IllegalArgumentException("--off-until must be after --off-from, and in the past");
+            }
+            times.add(Range.open(start, end));
+        });
     }
 
     /**
@@ -48,7 +56,7 @@ final class Outage {
                         node.getName() + " has not said when its machine came on; it must run this release");
             }
             Instant booted = instant(node.getBootedUs());
-            if (node.getBootedUs() != 0 && booted.isBefore(until)) {
+            if (node.getBootedUs() != 0 && booted.isBefore(times.span().upperEndpoint())) {
                 throw new IllegalArgumentException("the machine of " + node.getName() + " has been on since "
                         + booted.truncatedTo(ChronoUnit.SECONDS) + " by its own clock, which is before --off-until."
                         + " Time in which only the servers were stopped has been counted already");
@@ -76,12 +84,16 @@ final class Outage {
         List<Correction> corrections = new ArrayList<>();
         for (Item item : page) {
             Instant written = instant(item.version());
-            if (written.isAfter(from) && written.isBefore(until)) {
+            if (times.contains(written)) {
                 throw new IllegalArgumentException(Terminal.visible(item.layer() + "/" + item.id()) + " was written at "
                         + written + " by the servers' clocks, so not all machines were off then");
             }
-            if (item.timeLeft() != null && written.isBefore(from)) {
-                Duration left = item.timeLeft().minus(Duration.between(from, until));
+            Duration missed = times.asRanges().stream()
+                    .filter(off -> written.isBefore(off.lowerEndpoint()))
+                    .map(off -> Duration.between(off.lowerEndpoint(), off.upperEndpoint()))
+                    .reduce(Duration.ZERO, Duration::plus);
+            if (item.timeLeft() != null && missed.isPositive()) {
+                Duration left = item.timeLeft().minus(missed);
                 Write write = left.isPositive()
                         ? Write.patch(item.layer(), item.id()).ttl(left)
                         : Write.delete(item.layer(), item.id());
