@@ -275,6 +275,40 @@ class HomeTimeScenarioTest {
         assertThat(read(stage, all)).isEmpty();
     }
 
+    @Test
+    void aPauseOfTheControlLeaderMakesNoEarlierItemLateInARecovery() {
+        Stage stage = stage(7);
+        List<Machine> home = stage.cluster.machines.subList(0, 3);
+        List<Machine> others = stage.cluster.machines.subList(3, 6);
+        Key ground = Stage.key(bike(0), stage.town.place());
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.place(Key.CONTROL, others);
+        stage.place(ground, others);
+        stage.place(HOME, home);
+        stage.lead(Key.CONTROL, others.getFirst());
+        stage.lead(ground, others.getFirst());
+        long due = put(stage, 0, 300);
+        stage.world.runFor(10 * SECONDS);
+        Runnable wake = others.getFirst().computer.suspend();
+        stage.world.runFor(40 * SECONDS);
+        wake.run();
+        stage.world.runFor(5 * SECONDS);
+        home.forEach(machine -> machine.stop(false));
+        home.forEach(Machine::wipe);
+        stage.cluster.network.setCensor(message -> message);
+        home.forEach(Machine::start);
+        stage.world.runFor(10 * SECONDS);
+
+        new Operator(stage.cluster).recover();
+
+        Question all = Question.search(stage.town.whole());
+        stage.world.runFor(due - 10 * MILLIS - stage.world.now());
+        assertThat(read(stage, all)).hasSize(1);
+        stage.world.runFor(10 * SECONDS);
+        assertThat(read(stage, all)).as("an item that is overdue").isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deadlinesFromBeforeTheUpgradeAreKept(boolean wallClocksLeap) {

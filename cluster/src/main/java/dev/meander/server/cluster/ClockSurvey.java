@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,7 @@ final class ClockSurvey {
     private void agree(long now) {
         long silence = Timing.silence(host.map());
         heard.values().removeIf(last -> now - last.nanos > silence);
-        boolean early = now - beganNanos < silence
-                && host.roster().stream()
-                        .anyMatch(
-                                server -> server.getState() != Server.State.GONE && !heard.containsKey(server.getId()));
+        boolean early = now - beganNanos < silence && members().anyMatch(server -> !heard.containsKey(server.getId()));
         if (heard.isEmpty() || (agreed == null && early)) {
             return;
         }
@@ -82,11 +80,23 @@ final class ClockSurvey {
             boolean leaps =
                     agreed != null && median.getEarliestMs() > at(agreed, now).getLatestMs() + LEAP_MILLIS;
             agreed = leaps ? agreed : median;
+            if (2L * kept.size() > members().count()) {
+                long oldest = reports.stream()
+                        .filter(Report::hasKeptTime)
+                        .mapToLong(report -> report.getKeptTime().getLeaderNanos())
+                        .min()
+                        .orElseThrow();
+                host.clusterTime().compare(median.getEarliestMs(), oldest);
+            }
         } else if (agreed == null) {
             // The cluster is new, or its deadlines were counted by the wall clocks, before 0.4.0.
             agreed = nth(
                     reports.stream().map(report -> at(report.getTime(), now)).toList(), (reports.size() - 1) / 2);
         }
+    }
+
+    private Stream<Server> members() {
+        return host.roster().stream().filter(server -> server.getState() != Server.State.GONE);
     }
 
     private static TimeBounds nth(List<TimeBounds> readings, int rank) {

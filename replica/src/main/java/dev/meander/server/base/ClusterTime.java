@@ -49,6 +49,11 @@ public final class ClusterTime {
     /** The lowest version with a deadline that has passed here since another server last told the time. */
     private long firstUnchecked = Long.MAX_VALUE;
 
+    /** Likewise, since that instant. */
+    private long firstRecent = Long.MAX_VALUE;
+
+    private long recentNanos = Long.MIN_VALUE;
+
     ClusterTime(Loop loop, CausalClock causal, VersionClock versions) {
         this.versions = versions;
         this.loop = loop;
@@ -103,7 +108,21 @@ public final class ClusterTime {
 
     /** What it has just learned was from another server, and not from its own survey. */
     public void checked() {
-        firstUnchecked = Long.MAX_VALUE;
+        firstUnchecked = firstRecent = Long.MAX_VALUE;
+    }
+
+    /**
+     * On the control range's leader, whom no other server tells the time.
+     *
+     * @param millis the time now, by readings of most servers that this machine's clock has carried forward
+     * @param readNanos when the oldest of those was taken. A pause since then does not show in them.
+     */
+    public void compare(long millis, long readNanos) {
+        if (readNanos > recentNanos && millis - millis() <= HARMLESS_LAG_MILLIS) {
+            firstUnchecked = firstRecent;
+            firstRecent = Long.MAX_VALUE;
+            recentNanos = loop.nanos();
+        }
     }
 
     /**
@@ -120,6 +139,7 @@ public final class ClusterTime {
             }
         }
         firstUnchecked = Math.min(firstUnchecked, first);
+        firstRecent = Math.min(firstRecent, first);
         long behind = last == 0 || request.getTimeMs() == 0 ? 0 : millis() - request.getTimeMs();
         if (behind > HARMLESS_LAG_MILLIS) {
             lags.add(TimeLags.of(first, last, behind));
