@@ -58,7 +58,7 @@ class FileDiskTest {
             for (int i = 1; i <= 205; i++) {
                 long number = i;
                 // A checkpoint ends a group.
-                long firstOfTen = (i - 1) / 10 * 10 + 1;
+                long firstOfTen = (number - 1) / 10 * 10 + 1;
                 driver.disk.append(model.batch(i == 203 ? 9 << 20 : i), () -> {
                     assertThat(driver.disk.syncedBatches()).isBetween(firstOfTen, number);
                     synced.add(number);
