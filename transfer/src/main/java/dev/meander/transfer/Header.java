@@ -4,11 +4,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
-import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.StringReader;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +41,7 @@ record Header(char separator, long line, List<String> names, boolean present) {
     /** @param start the first part of the file */
     static Header find(String start, Map<Field, String> chosen) {
         List<Split> splits = Stream.of(',', ';', '\t', '|')
-                .map(separator -> new Split(separator, firstRows(start, separator, MAX_TITLE_ROWS)))
+                .map(separator -> new Split(separator, firstRows(start, separator)))
                 .toList();
         int id = numberOf(Field.ID, chosen);
         int lat = numberOf(Field.LAT, chosen);
@@ -163,17 +160,10 @@ record Header(char separator, long line, List<String> names, boolean present) {
         return column < cells.size() && Coordinate.isNumber(cells.get(column));
     }
 
-    static List<TableRecord> firstRows(String start, char separator, int most) {
-        List<TableRecord> rows = new ArrayList<>();
-        Iterator<TableRecord> reader = TableRecord.read(
-                new StringReader(start), separator, true, Header::hasTwoNumbers, Header::hasTwoNumbers);
-        try {
-            while (rows.size() < most && reader.hasNext()) {
-                rows.add(reader.next());
-            }
-            return rows;
-        } catch (CsvParseException cutOffOrWrongSeparator) {
-            return rows;
-        }
+    private static List<TableRecord> firstRows(String start, char separator) {
+        return TableRecord.first(
+                MAX_TITLE_ROWS,
+                TableRecord.read(
+                        new StringReader(start), separator, true, Header::hasTwoNumbers, Header::hasTwoNumbers));
     }
 }

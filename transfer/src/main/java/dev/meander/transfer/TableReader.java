@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Reads CSV and TSV. */
@@ -44,10 +46,12 @@ final class TableReader {
         String whole = start.length() < ItemReader.START_CHARS
                 ? start
                 : start.substring(0, Math.max(start.lastIndexOf('\n'), start.lastIndexOf('\r')) + 1);
-        Header.firstRows(whole, header.separator(), Integer.MAX_VALUE).forEach(row -> numbers.learn(row.cells()));
+        Function<Reader, Iterator<TableRecord>> split =
+                from -> TableRecord.read(from, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
+        TableRecord.first(Integer.MAX_VALUE, split.apply(new StringReader(whole)))
+                .forEach(row -> numbers.learn(row.cells()));
         Ending ending = new Ending(text);
-        Iterator<TableRecord> records =
-                TableRecord.read(ending, header.separator(), spacedQuotes, columns::isRow, columns::hasPosition);
+        Iterator<TableRecord> records = split.apply(ending);
         Totals totals = new Totals();
         boolean pastTitle = false;
         try {

@@ -1,9 +1,11 @@
 package dev.meander.transfer;
 
 import com.google.common.collect.Iterators;
+import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -38,5 +40,18 @@ record TableRecord(long line, List<String> cells) {
                         .ofCsvRecord(text)
                         .iterator(),
                 record -> new TableRecord(record.getStartingLineNumber(), record.getFields()));
+    }
+
+    /** As many as can be read, since the text may be cut off or have another separator. */
+    static List<TableRecord> first(int most, Iterator<TableRecord> reader) {
+        List<TableRecord> rows = new ArrayList<>();
+        try {
+            while (rows.size() < most && reader.hasNext()) {
+                rows.add(reader.next());
+            }
+            return rows;
+        } catch (CsvParseException cutOffOrWrongSeparator) {
+            return rows;
+        }
     }
 }

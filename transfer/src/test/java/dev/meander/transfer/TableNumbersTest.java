@@ -75,4 +75,11 @@ class TableNumbersTest {
     void decimalPointsNeedNoOption(String table) {
         assertThat(Reading.with("a", table, FIELD).rows.getFirst().fields()).containsEntry("f", 1.2);
     }
+
+    @Test
+    void aNumberWithinAQuotedValueSaysNothingOfTheMark() {
+        String table = "layer\tid\tlat\tlon\tvalue\tfields\tttl_s\n" + "t\ta\t1\t2\t\t\t896.840\n"
+                + "t\tb\t1.5\t2\t`Brot\tStück\t1,5\tEUR`\t\t\n";
+        assertThat(Reading.with("a.tsv", table).rows).hasSize(2);
+    }
 }
