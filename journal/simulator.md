@@ -60,8 +60,8 @@ What remains:
 - The 100,160 were not run again. On a72abf9, seeds 1 to 1,200 pass, and `sim/mutate` still catches `receipts` (137 of
   200) and `inherited-grants` (8 of 200). The other rules were not tried again.
 - The 250 ms also limits the simulator: random orders now change one range's leader at most four times a second.
-- A client that itself stands still past a write's timeout reports that the cluster had no room. The refusal is true,
-  but its reason misleads: 530089 first looked like a leak of pending writes.
+- A client that itself stands still past a write's timeout reported that the cluster had no room. The refusal was true,
+  but its reason misled: 530089 first looked like a leak of pending writes. Unless a server has refused the write, the reason now names the client.
 - A write that stays in doubt for longer than the retention can still end unknown.
 
 After those fixes, 6,000 new seeds (from 700,001) passed on 4e6bc67. The 100,160 were not run again.

@@ -25,3 +25,4 @@ A model that tried to break the fix kept a line alive with three patient callers
 **The fix missed full lines.** A model trying to break it paused all servers for 8 s, or gave the client a timeout of 1 s. Nearly every add then ended in doubt again, for as long as the load lasted.
 A line that holds a whole timeout of calls cannot grow, since its head expires as fast as its tail fills. Now a write whose turn comes with less than twice an add's time left is refused unsent, and that also sets the limit.
 Writes that expire unsent no longer count as the line's pace. The test is `soItIsAfterALongStallAndWithAShortTimeout`.
+At first that also refused writes as `overloaded` during an outage, which `ShortTimeoutScenarioTest` caught. Behind a write that had no answer they are now `unavailable`.

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.cluster.Machine;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +85,39 @@ class ShortTimeoutScenarioTest {
                 .distinct()
                 .toList();
         assertThat(codes).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
+    /** The client has been idle, and takes the paused servers for alive. Each load also has rows that need neither. */
+    @ParameterizedTest
+    @CsvSource({"false, 100", "false, 300", "false, 10000", "true, 300", "true, 10000"})
+    void soAreThoseOfALoad(boolean home, long timeoutMillis) {
+        Stage stage = new Stage(1, 6, Map.of());
+        stage.split(new Key(2L << Key.FACE_SHIFT, 0));
+        DropScenarios.withoutPlanner(stage);
+        List<Machine> machines = stage.cluster.machines;
+        stage.cluster
+                .ranges(Span.ALL)
+                .forEach(range -> stage.place(Wire.span(range).start(), machines.subList(0, 3)));
+        Key needed = home ? bike(1).stored().homeKey() : key(bike(1), new Point(1, 2));
+        stage.place(needed, machines.subList(3, 6));
+        stage.lead(needed, machines.getLast());
+        SimClient client = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(timeoutMillis)));
+        assertThat(client.writeNow(Edit.put(bike(1), new Point(1, 2))).error()).isNull();
+        machines.subList(4, 6).forEach(Machine::pause);
+        stage.world.runFor(12 * SECONDS);
+
+        for (int round = 0; round < 10; round++) {
+            var load = DropScenarios.begin(
+                    client,
+                    each -> each.load(IntStream.range(2, 40)
+                            .mapToObj(i -> Write.put("bikes", "b" + i, i % 2 == 0 ? 1 : 48.85, 2, new byte[0]))
+                            .toList()));
+            stage.cluster.await("the load", 11, load::isDone);
+            assertThat(load.join())
+                    .extracting(
+                            outcome -> outcome.saved() ? null : outcome.error().code())
+                    .containsOnly(null, ErrorCode.UNAVAILABLE);
+        }
     }
 
     @Test

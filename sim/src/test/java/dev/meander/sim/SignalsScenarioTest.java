@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,18 @@ class SignalsScenarioTest {
 
     @Test
     void aRangeWhoseLastTwoServersCannotReachEachOtherIsSaidToFail() {
+        assertThat(isSaidToFailWithItsLinksCut(true)).isTrue();
+    }
+
+    @Test
+    void soIsOneWhoseThreeServersCannot() {
+        boolean said = isSaidToFailWithItsLinksCut(false);
+
+        KnownIssue.shows(
+                "said to fail", () -> assertThat(said).as("said to fail").isTrue());
+    }
+
+    private static boolean isSaidToFailWithItsLinksCut(boolean oneIsDown) {
         Stage stage = new Stage(1, 9, Map.of());
         stage.populate(10);
         stage.rest();
@@ -48,11 +61,16 @@ class SignalsScenarioTest {
         stage.place(ground, three);
         stage.world.runFor(300 * MILLIS);
         long range = stage.cluster.rangeOf(ground).getId();
-        three.getFirst().stop(true);
+        if (oneIsDown) {
+            three.getFirst().stop(true);
+        } else {
+            var _ = stage.cluster.network.separate(
+                    List.of(three.get(0).computer), List.of(three.get(1).computer, three.get(2).computer));
+        }
         var _ = stage.cluster.network.separate(List.of(three.get(1).computer), List.of(three.get(2).computer));
         stage.world.runFor(10 * SECONDS);
 
-        assertThat(stage.problems())
+        return stage.problems().stream()
                 .anyMatch(what -> what.contains("queries and writes fail") && what.contains(Long.toString(range)));
     }
 

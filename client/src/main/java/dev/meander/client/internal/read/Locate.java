@@ -10,6 +10,7 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Peers;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateReply;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One question to the leader of a key's range, which is most often a home. */
 public final class Locate extends Operation {
     private static final long WATCH_NANOS = 100_000_000;
+    private static final long PING_POLL_NANOS = 500_000;
 
     private final Key key;
     private final Message request;
@@ -28,6 +30,9 @@ public final class Locate extends Operation {
     private final LeaderSearch search;
     private @Nullable Peer asked;
     private String lastRefusal = "";
+
+    /** By its last reply. Ordinary writes would only add to the load. */
+    private boolean overloaded;
 
     /** The requests that have been sent, and are not known to have changed nothing. */
     private int unrefused;
@@ -84,11 +89,24 @@ public final class Locate extends Operation {
             return;
         }
         Peer peer = route == null ? null : search.next(route, now);
-        asked = peer;
-        if (route != null && peer != null) {
+        asked = null;
+        if (mayBeUnpacked() && isHurried() && !overloaded) {
+            unpack(route);
+        } else if (peer != null && request.hasInsert() && !peer.isFresh(now)) {
+            // Sent to a server that has died or frozen, it would be in doubt.
+            cluster.peers.probe(peer);
+            wakeBy(now + Math.min(nanosLeft(), Math.max(PING_POLL_NANOS, peer.silenceNanos(now) / 4)));
+        } else if (route != null && peer != null) {
+            asked = peer;
             Message.Builder message = request.toBuilder();
             if (request.hasInsert() && mayHaveTakenEffect()) {
                 message.getInsertBuilder().setRepeat(true);
+            }
+            if (request.hasInsert()
+                    && peer.clusterVersion >= Protocol.SINCE_0_6
+                    && nanosLeft() < 2 * cluster.map.failover().stallNanos()) {
+                // The other half is for ordinary writes.
+                message.getInsertBuilder().setPatienceMs((int) Math.max(1, nanosLeft() / 2_000_000));
             }
             // An insert may wait out an election and a lease.
             long timeout = request.hasInsert()
@@ -98,10 +116,7 @@ public final class Locate extends Operation {
             cluster.peers.call(peer, message, timeout, reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
         } else if (cluster.isHopeless(route) && mayBeUnpacked()) {
-            end();
-            onReply.accept(Message.newBuilder()
-                    .setFailure(cluster.unavailable(route, lastRefusal))
-                    .build());
+            unpack(route);
         } else if (cluster.isHopeless(route)) {
             giveUp(route);
         } else {
@@ -123,7 +138,8 @@ public final class Locate extends Operation {
             onReply.accept(reply);
             return;
         }
-        if (failure.getCode() == Failure.Code.OVERLOADED && scope.isPatient()) {
+        overloaded = failure.getCode() == Failure.Code.OVERLOADED;
+        if (overloaded && scope.isPatient()) {
             lastRefusal = failure.getMessage();
             asked = null;
             search.restart();
@@ -152,12 +168,22 @@ public final class Locate extends Operation {
         return failure.getCode() == Failure.Code.STALE_STAMP
                 || failure.getCode() == Failure.Code.UNAUTHORIZED
                 || (failure.getCode() == Failure.Code.UNAVAILABLE && mayBeUnpacked())
-                || (failure.getCode() == Failure.Code.OVERLOADED
-                        && mayBeUnpacked()
-                        && nanosLeft()
-                                < Math.min(
-                                        cluster.map.failover().stallNanos(),
-                                        scope.options.timeout().toNanos() / 2));
+                || (failure.getCode() == Failure.Code.OVERLOADED && mayBeUnpacked() && isHurried());
+    }
+
+    /** Whether the time that is left is needed for ordinary writes. */
+    private boolean isHurried() {
+        return nanosLeft()
+                < Math.min(
+                        cluster.map.failover().stallNanos(),
+                        scope.options.timeout().toNanos() / 2);
+    }
+
+    private void unpack(@Nullable Route route) {
+        end();
+        onReply.accept(Message.newBuilder()
+                .setFailure(cluster.unavailable(route, lastRefusal))
+                .build());
     }
 
     /** An insert needs the ranges of all its items. While none is in doubt they can go one by one, and each needs only its own. */

@@ -40,9 +40,12 @@ final class LineLimit {
 
     /** Whether a write with so much time left would most likely end in doubt. It must then be refused. */
     boolean sheds(long leftNanos) {
-        boolean late = leftNanos < 2 * Math.min(lastTookNanos, earlierTookNanos);
-        overflowed |= late;
-        return late;
+        return leftNanos < 2 * Math.min(lastTookNanos, earlierTookNanos);
+    }
+
+    /** It has shed writes though the item takes them. */
+    void overflow() {
+        overflowed = true;
     }
 
     void released(long nowNanos) {

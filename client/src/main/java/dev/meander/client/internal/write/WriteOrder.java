@@ -123,7 +123,7 @@ final class WriteOrder {
         List<PendingWrite> late = line == null || line.waiting.isEmpty() ? List.of() : advance(line, pending, outcome);
         pending.report(outcome);
         for (PendingWrite each : late) {
-            each.report(swamped(each.write.name));
+            each.report(isInDoubt(outcome) ? heldUp(each.write.name) : swamped(each.write.name));
         }
     }
 
@@ -148,6 +148,9 @@ final class WriteOrder {
                 late.add(line.waiting.remove());
             }
             late.forEach(this::end);
+            if (!late.isEmpty() && !isInDoubt(outcome)) {
+                line.limit.overflow();
+            }
         }
         if (!line.waiting.isEmpty()) {
             lines.put(ended.write.name, line);
@@ -155,6 +158,16 @@ final class WriteOrder {
             release.accept(line.waiting.remove());
         }
         return late;
+    }
+
+    private static boolean isInDoubt(Outcome outcome) {
+        MeanderException error = outcome.error();
+        return error != null && error.code() == ErrorCode.OUTCOME_UNKNOWN;
+    }
+
+    private static Outcome heldUp(ItemName name) {
+        String reason = "its time ran out behind an earlier write of " + name + ", which had no answer";
+        return new Outcome(0, false, Errors.onLoop(ErrorCode.UNAVAILABLE, reason));
     }
 
     static Outcome swamped(ItemName name) {

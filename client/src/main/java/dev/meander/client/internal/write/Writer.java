@@ -279,7 +279,12 @@ public final class Writer implements Lanes.Owner {
         } else if (pending.turnedAway) {
             order.fail(pending, ErrorCode.UNAVAILABLE, pending.refusal);
         } else if (pending.overloaded || (pending.stamp == 0 && route != null && lanes.hasLeader(route, now))) {
-            order.fail(pending, ErrorCode.OVERLOADED, "the cluster had no room for the write within the timeout");
+            order.fail(
+                    pending,
+                    ErrorCode.OVERLOADED,
+                    pending.overloaded
+                            ? "the cluster had no room for the write within the timeout"
+                            : "the write's time ran out in this client, which had too many before it or stood still");
         } else {
             refuse(pending, cluster.unavailable(route, pending.refusal));
         }

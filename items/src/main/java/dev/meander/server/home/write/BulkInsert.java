@@ -44,6 +44,7 @@ final class BulkInsert {
     /** Checks, and later steps, that have yet to be answered. */
     private int open;
 
+    private boolean proposed;
     private boolean ended;
 
     BulkInsert(HomeLeader home, NewItems items, boolean skipsAll, Consumer<Message.Builder> reply) {
@@ -53,18 +54,32 @@ final class BulkInsert {
         this.reply = reply;
     }
 
-    void begin() {
+    void begin(long arrivedNanos) {
         open = 1;
         for (int at = 0; at < items.size() && !ended; at = items.endOfRange(at, items.size(), home.services.map())) {
             open++;
             home.ground.check(items.groundKey(at), null, this::checked);
         }
         checked(home.log.admit());
+        if (!ended && !proposed && items.request.getPatienceMs() > 0) {
+            long waitNanos = arrivedNanos
+                    + items.request.getPatienceMs() * 1_000_000L
+                    - home.services.loop().nanos();
+            home.services.loop().schedule(Math.max(0, waitNanos), this::handBack);
+        }
+    }
+
+    private void handBack() {
+        if (!proposed) {
+            checked(Wire.failure(
+                    Failure.Code.UNAVAILABLE, "a ground range that the items need has not answered in time"));
+        }
     }
 
     private void checked(@Nullable Failure verdict) {
         if (!ended) {
-            Failure refusal = verdict == null && --open == 0 ? home.propose(this) : verdict;
+            proposed = verdict == null && --open == 0;
+            Failure refusal = proposed ? home.propose(this) : verdict;
             if (refusal != null) {
                 answer(Message.newBuilder().setFailure(refusal));
             }

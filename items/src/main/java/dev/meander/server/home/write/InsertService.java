@@ -70,11 +70,12 @@ public final class InsertService {
                     .cardinality());
             caller.accept(answer);
         };
-        addedNanos = services.loop().nanos();
+        long arrivedNanos = services.loop().nanos();
+        addedNanos = arrivedNanos;
         pace.add(
                 bytes,
                 addedNanos,
-                () -> checkAndBegin(request, reply),
+                () -> checkAndBegin(request, arrivedNanos, reply),
                 () -> reply.accept(Message.newBuilder().setFailure(overloaded())));
         if (!ticking) {
             ticking = true;
@@ -115,11 +116,11 @@ public final class InsertService {
         return Overload.refuse(services.counters(), WRITES_OVERLOADED, "the server has too many writes in progress");
     }
 
-    private void checkAndBegin(InsertRequest request, Consumer<Message.Builder> reply) {
+    private void checkAndBegin(InsertRequest request, long arrivedNanos, Consumer<Message.Builder> reply) {
         if (request.getItems().size() < SMALL_BYTES) {
-            check(request, reply).run();
+            check(request, arrivedNanos, reply).run();
         } else {
-            services.loop().compute(() -> check(request, reply), Runnable::run);
+            services.loop().compute(() -> check(request, arrivedNanos, reply), Runnable::run);
         }
     }
 
@@ -139,10 +140,10 @@ public final class InsertService {
     }
 
     /** On any thread. Gives what the loop is to do next. */
-    private Runnable check(InsertRequest request, Consumer<Message.Builder> reply) {
+    private Runnable check(InsertRequest request, long arrivedNanos, Consumer<Message.Builder> reply) {
         try {
             NewItems items = new NewItems(request);
-            return () -> begin(items, reply);
+            return () -> begin(items, arrivedNanos, reply);
         } catch (IllegalArgumentException e) {
             return () -> reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
         }
@@ -152,7 +153,7 @@ public final class InsertService {
         return request.getDoubt() != 0 && request.getDoubt() >= home.state().forgotten();
     }
 
-    private void begin(NewItems items, Consumer<Message.Builder> reply) {
+    private void begin(NewItems items, long arrivedNanos, Consumer<Message.Builder> reply) {
         Key key = Wire.key(items.request.getHome());
         Replica home = replicas.owning(key);
         HomeLeader leader = home == null ? null : writes.leaderOf(home);
@@ -169,7 +170,7 @@ public final class InsertService {
             callers.expectWrites(items.size());
             reply.accept(Wire.failed(Failure.Code.STALE_STAMP, "the items exist, or may have writes in doubt"));
         } else {
-            new BulkInsert(leader, items, mayBeUndone(items.request, leader), reply).begin();
+            new BulkInsert(leader, items, mayBeUndone(items.request, leader), reply).begin(arrivedNanos);
         }
     }
 }
