@@ -7,6 +7,7 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -22,6 +23,9 @@ final class FieldColumns {
 
     /** A cell that is no number, though it reads as one: a telephone number, or a code such as 12E3. */
     private static final Pattern CODE = Pattern.compile("\\+.*|\\d++[eE]\\d++");
+
+    /** As spreadsheets and R write them, and as Python does. */
+    private static final Set<String> BOOLEANS = Set.of("TRUE", "FALSE", "True", "False");
 
     /** @param name empty to go by the column's */
     private record Wanted(String name, String column) {}
@@ -116,6 +120,9 @@ final class FieldColumns {
 
     /** A cell stays a text unless a number keeps all that it says. */
     private static @Nullable Object ofCell(String cell) {
+        if (BOOLEANS.contains(cell)) {
+            return Boolean.valueOf(cell);
+        }
         try {
             Object value = cell.isEmpty() ? null : CODE.matcher(cell).matches() ? cell : FieldValues.guess(cell);
             return value instanceof Number && !FieldValues.keepsAllDigits(cell) ? cell : value;

@@ -48,6 +48,8 @@ class FieldColumnsTest {
         assertThat(ofCell("-2.50")).isEqualTo(-2.5);
         assertThat(ofCell("1e-05")).isEqualTo(1e-5);
         assertThat(ofCell("true")).isEqualTo(true);
+        assertThat(ofCell("TRUE")).isEqualTo(true);
+        assertThat(ofCell("False")).isEqualTo(false);
         assertThat(ofCell("")).isNull();
     }
 
