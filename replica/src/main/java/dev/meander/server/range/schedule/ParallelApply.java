@@ -124,7 +124,7 @@ public final class ParallelApply {
             }
         }
         // The helpers begin with the oldest.
-        due.reversed().forEach(task -> task.work.run());
+        due.reversed().forEach(Task::runHere);
         due.forEach(Task::finish);
         // One that has failed stays, so that no checkpoint can follow.
         unfinished.removeIf(task -> task.finished);
@@ -156,7 +156,9 @@ public final class ParallelApply {
         private final boolean exclusive;
         private final Changes rows = spare.isEmpty() ? new Changes() : spare.removeLast();
         private final FutureTask<?> work;
-        private final long loopThread = Thread.currentThread().threadId();
+        /** The loop has turned to it, though a helper may have begun. */
+        private volatile boolean wanted;
+
         private boolean finished;
 
         private Task(Job job, boolean exclusive) {
@@ -170,10 +172,15 @@ public final class ParallelApply {
             if (heldBytes.get() < MAX_HELD_BYTES) {
                 job.apply(rows);
                 heldBytes.addAndGet(rows.bytes());
-                if (Thread.currentThread().threadId() != loopThread) {
+                if (!wanted) {
                     counters.count(APPLIES_BESIDE_LOOP);
                 }
             }
+        }
+
+        private void runHere() {
+            wanted = true;
+            work.run();
         }
 
         /** Runs the job here if no helper has begun it, and otherwise waits for it. */
@@ -181,7 +188,7 @@ public final class ParallelApply {
             if (finished) {
                 return;
             }
-            work.run();
+            runHere();
             loop.join(work);
             finished = true;
             heldBytes.addAndGet(-rows.bytes());
