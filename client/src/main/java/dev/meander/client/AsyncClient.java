@@ -150,13 +150,15 @@ public final class AsyncClient implements AutoCloseable {
 
     /** As {@link #write}, but after a conflict it reads the item, for {@link MeanderException#item}. That may have changed meanwhile. */
     public CompletableFuture<Outcome> writeOrRead(Write write) {
+        long deadline = loops.first().nanos() + options.timeout().toNanos();
         return write(write)
-                .exceptionallyCompose(
-                        thrown -> thrown instanceof MeanderException error && error.code() == ErrorCode.CONFLICT
-                                ? get(write.layer(), write.id())
-                                        .exceptionally(unread -> Optional.empty())
-                                        .thenCompose(item -> CompletableFuture.failedFuture(error.copy(item)))
-                                : CompletableFuture.failedFuture(thrown));
+                .exceptionallyCompose(thrown -> thrown instanceof MeanderException error
+                                && error.code() == ErrorCode.CONFLICT
+                        ? this.<Optional<Item>>call(
+                                        deadline, (scope, done) -> new Get(scope, write.spec.name, true, done).resume())
+                                .exceptionally(unread -> Optional.empty())
+                                .thenCompose(item -> CompletableFuture.failedFuture(error.copy(item)))
+                        : CompletableFuture.failedFuture(thrown));
     }
 
     /**
@@ -551,9 +553,14 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> call(BiConsumer<Scope, Consumer<T>> start) {
+        return call(Long.MAX_VALUE, start);
+    }
+
+    private <T> CompletableFuture<T> call(long latestNanos, BiConsumer<Scope, Consumer<T>> start) {
         CompletableFuture<T> future = new CompletableFuture<>();
         loops.forRead()
                 .open(
+                        latestNanos,
                         future::completeExceptionally,
                         scope -> start.accept(scope, result -> scope.end(() -> future.complete(result))));
         return future;

@@ -85,7 +85,7 @@ public final class ClientLoop {
         HeapReserve.fill();
     }
 
-    long nanos() {
+    public long nanos() {
         return loop.nanos();
     }
 
@@ -169,7 +169,12 @@ public final class ClientLoop {
 
     /** Starts a call other than a write. From any thread, like the methods that follow. */
     public void open(Consumer<MeanderException> onFailure, Consumer<Scope> start) {
-        run(readIntake, 1, 0, onFailure, deadline -> session.open(deadline, onFailure, start));
+        open(Long.MAX_VALUE, onFailure, start);
+    }
+
+    /** It ends by {@code latestNanos}, if that is before its timeout. */
+    public void open(long latestNanos, Consumer<MeanderException> onFailure, Consumer<Scope> start) {
+        run(readIntake, 1, 0, onFailure, deadline -> session.open(Math.min(deadline, latestNanos), onFailure, start));
     }
 
     /** Runs a short task that counts as no read. */
