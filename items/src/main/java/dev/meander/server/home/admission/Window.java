@@ -51,7 +51,7 @@ public final class Window {
             weight = 0;
         }
 
-        /** @param finished whether the ground has done its work */
+        /** Says whether the ground has done its work. */
         public void end(boolean finished) {
             if (!ended && holder != null) {
                 holder.release(this, finished);
