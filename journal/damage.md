@@ -41,6 +41,10 @@ complete. Forbidding it to vote would be simpler, but a power cut that tears two
 The doubt also ends when another voter that ran throughout has vouched for the disk, or two of three could not go on after one torn write. That leaves one case, of three faults:
 the leader and a follower lose power, the follower's last synced write decays, and the third had not received it.
 
+**Why a doubt beside a dead server needs an operator** (`TornLogScenarioTest`, and one case of `DisplacementScenarioTest`). Take two runs in which all lose power and the leader stays dead. In one, a follower's last group is torn, and its write was never acknowledged.
+In the other it was synced, the write was acknowledged, and the group then decayed to the same bytes. The third server has not received it in either. The two survivors hold the same disks in both runs, so if they serve in the first, they lose a saved write
+in the second. No rule over these disks can tell. A second synced record behind each group could, at two syncs for every write. That was not built.
+
 A hole before the last group is certain loss. At first the disk was set aside at once, which kept its rows, but its server could then no longer vouch for
 its peers: three servers that lost power, one of them with a hole, needed an operator. It now opens read-only and calls itself an old copy, so it takes the path that
 those already have. Cutting the log at the hole, as at a doubtful end, would have erased what lies beyond it.

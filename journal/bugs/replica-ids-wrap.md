@@ -23,6 +23,8 @@ An exact order needs the generation beside the id. A server holds one replica of
 A removed replica's mark could carry that, since 0.3.0 reads only its first eight bytes, and copies and splits come with descriptors. Raft's messages do not, so `Inbox` would have to stop removing a replica
 for a message to a higher id, and leave that to the copy. That changes every move back to a former holder.
 
+Counting only the replicas that were added, and not every change, would only put the wrap off.
+
 Those marks are never dropped either. Each is a few dozen bytes for a range that has left the server, and is what keeps a late copy out.
 
 ## Test

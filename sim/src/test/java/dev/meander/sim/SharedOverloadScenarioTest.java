@@ -43,6 +43,21 @@ class SharedOverloadScenarioTest {
     }
 
     @Test
+    void norDoesOneIfTheOtherZonesAreShortOfProcessorTime() {
+        SlowedCluster slowed = new SlowedCluster(new Shape(9, 20, 6, 20, 75, 500 * MICROS, 200));
+        String lost = slowed.cluster.machines.getLast().zone();
+        slowed.cluster.machines.stream()
+                .filter(machine -> !machine.zone().equals(lost))
+                .forEach(machine -> machine.computer.processor.starve(3));
+        assertThat(slowed.runAsSlowed(6)).as("%s", slowed.report).isZero();
+
+        var _ = slowed.cutOffAZone();
+        int failed = slowed.runAsSlowed(10);
+        KnownIssue.shows(
+                "failed calls", () -> assertThat(failed).as("failed calls").isZero());
+    }
+
+    @Test
     void aLargeClusterSettlesAfterAnOverloadAndAfterAZonesReturn() {
         SlowedCluster slowed = new SlowedCluster(LARGE);
         assertThat(slowed.run(15, 5)).as("calls that the overload fails").isPositive();

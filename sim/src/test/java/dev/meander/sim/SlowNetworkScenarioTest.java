@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.sim.SlowedCluster.Shape;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,18 @@ class SlowNetworkScenarioTest {
         assertThat(late.ranges()).isNotEmpty().noneMatch(range -> range.leading());
         slowed.run(10, 1);
         assertThat(slowed.run(20, 1)).as("%s", slowed.report).isZero();
+    }
+
+    /** Its ranges have no leader that others can use for longer than a write waits for an election. */
+    @Test
+    void noCallFailsAsItsPacketsBeginToComeSecondsLate() {
+        SlowedCluster slowed = new SlowedCluster(new Shape(6, 4, 1, 30, 10, 0, 0));
+        assertThat(slowed.run(3, 1)).as("%s", slowed.report).isZero();
+        var _ = delayOne(slowed, 7000);
+
+        int failed = slowed.run(10, 1);
+        KnownIssue.shows(
+                "failed calls", () -> assertThat(failed).as("failed calls").isZero());
     }
 
     @Test

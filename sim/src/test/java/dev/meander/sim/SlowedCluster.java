@@ -75,12 +75,19 @@ final class SlowedCluster {
     /** Every 3 s, each server is slowed by a new factor of up to {@code slowness}. Returns how many calls failed. */
     int run(int seconds, int slowness) {
         int failed = 0;
-        for (int second = 0; second < seconds; second++) {
-            if (second % 3 == 0) {
-                for (Machine machine : cluster.machines) {
-                    var _ = machine.computer.processor.starve(1 + world.random().nextInt(slowness));
-                }
+        for (int second = 0; second < seconds; second += 3) {
+            for (Machine machine : cluster.machines) {
+                var _ = machine.computer.processor.starve(1 + world.random().nextInt(slowness));
             }
+            failed += runAsSlowed(Math.min(3, seconds - second));
+        }
+        return failed;
+    }
+
+    /** Likewise, with each server as slow as it is now. */
+    int runAsSlowed(int seconds) {
+        int failed = 0;
+        for (int second = 0; second < seconds; second++) {
             world.runFor(SECONDS);
             List<Throwable> failures =
                     loads.stream().flatMap(load -> load.takeFailures().stream()).toList();
