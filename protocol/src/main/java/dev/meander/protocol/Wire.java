@@ -20,6 +20,9 @@ public final class Wire {
     /** The {@code Failure.cause} of a request that came after its {@code latest_clock}. */
     public static final String LATE = "late";
 
+    /** That of a read which found its link full of other answers. It passes as the client reads those. */
+    public static final String LINK_FULL = "link_full";
+
     /** The cause of a write's return, once its request's patience has run out. */
     public static final String GROUND_SILENT = "ground_silent";
 
@@ -121,6 +124,11 @@ public final class Wire {
     /** {@code cause} is a constant, by which metrics count it. */
     public static Failure failure(Failure.Code code, String cause, String message) {
         return failure(code, message).toBuilder().setCause(cause).build();
+    }
+
+    public static Message.Builder linkFull() {
+        return Message.newBuilder()
+                .setFailure(failure(Failure.Code.OVERLOADED, LINK_FULL, "the client is not reading its answers"));
     }
 
     public static Message.Builder failed(Failure.Code code, String message) {

@@ -100,9 +100,7 @@ final class Relay {
                 served(node, address, reply.link());
             }
             // The far server cannot see that the client has stopped reading, and its pages would pile up here.
-            Message.Builder passed = hasRows(answer) && !reply.link().writable()
-                    ? Wire.failed(Failure.Code.OVERLOADED, "the client is not reading its answers")
-                    : answer.toBuilder();
+            Message.Builder passed = hasRows(answer) && !reply.link().writable() ? Wire.linkFull() : answer.toBuilder();
             reply.accept(passed.setRelayTo(answered ? node : 0));
         });
     }

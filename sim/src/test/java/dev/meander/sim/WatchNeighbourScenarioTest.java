@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.Outcome;
+import dev.meander.client.Pages;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
+import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
+import dev.meander.sim.world.SimNetwork;
+import dev.meander.sim.world.World;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a watch may cost the other calls of its client. */
@@ -61,6 +67,33 @@ class WatchNeighbourScenarioTest {
         }
 
         assertThat(await(small.search(all)).size()).isEqualTo(12);
+    }
+
+    /** Each set of layers has a reader of its own, and so a copy of the value on the one link. */
+    @Test
+    void aValueForManyReadersEndsNoWatch() {
+        AsyncClient client = stage.cluster.addClient(options -> options).client;
+        List<Pages<WatchPage>> watches = IntStream.range(0, 100)
+                .mapToObj(i -> client.watch(Watch.of(Search.circle(1, 2, 5).layers("shared", "own" + i))))
+                .toList();
+        watches.forEach(watch -> assertThat(await(watch.next())).isPresent());
+
+        stage.cluster.network.setWeather(new SimNetwork.Weather(3 * World.MILLIS, 0, 0));
+        // A server takes no request from a full link, so some must be waiting there when the link fills.
+        List<String> ids = IntStream.range(0, 20).mapToObj(id -> "" + id).toList();
+        for (String id : ids) {
+            var _ = client.put("shared", id, 1, 2, new byte[id.equals("15") ? 1_000_000 : 0]);
+            stage.world.runFor(10 * World.MILLIS);
+        }
+
+        for (Pages<WatchPage> watch : watches) {
+            assertThat(Stream.generate(() -> await(watch.next()).orElseThrow().events())
+                            .limit(2L * ids.size())
+                            .flatMap(List::stream)
+                            .limit(ids.size()))
+                    .extracting(WatchEvent::id)
+                    .containsExactlyInAnyOrderElementsOf(ids);
+        }
     }
 
     private <T> T await(CompletableFuture<T> call) {

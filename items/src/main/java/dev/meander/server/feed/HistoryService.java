@@ -130,7 +130,7 @@ public final class HistoryService {
                 return;
             }
             if (!caller.link().writable()) {
-                end(Wire.failed(Failure.Code.OVERLOADED, "the client is not reading its answers"));
+                end(Wire.linkFull());
                 return;
             }
             Extent extent = new Extent(services, replicas, request, caller.arrivedNanos());

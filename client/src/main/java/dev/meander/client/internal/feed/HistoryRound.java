@@ -219,6 +219,13 @@ final class HistoryRound extends Operation {
 
     private void refused(Ask ask, Message reply) {
         Failure failure = Peers.failureOf(reply);
+        if (failure.getCause().equals(Wire.LINK_FULL) && nanosLeft() > WATCH_NANOS) {
+            // The client's other feeds have filled it, as when one large value goes to many.
+            retryNanos = resting.isEmpty() ? backOff() : retryNanos;
+            resting.addAll(ask.parts);
+            wakeBy(retryNanos);
+            return;
+        }
         // A relay that has lost the far server fails the call in the same ways as this client would.
         if (!Peers.isLost(reply) ? !isPassing(failure) : failure.getCode() == Failure.Code.UNAUTHORIZED) {
             fail(Errors.of(failure));
