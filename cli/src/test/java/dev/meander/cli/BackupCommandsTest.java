@@ -199,6 +199,19 @@ class BackupCommandsTest {
     }
 
     @Test
+    void norDoesOneWhoseLedgerIsLost() {
+        long number = to.write(anywhere("still", 1, new Random(1)).getFirst()).version();
+        to.beginRestore(number);
+
+        on(target.dir(), "restore", good).exits(Exit.CONFLICT, "only a part of the backup");
+
+        to.dropLayer(LEDGER);
+        to.dropLayer("still");
+        on(target.dir(), "restore", good).ok();
+        assertThat(to.layers()).isEqualTo(from.layers());
+    }
+
+    @Test
     void itemsThatExpireDoNotCoverForDeletedOnesThatNeverDo() {
         assertThat(to.batch(anywhere("lockers", 200, new Random(1)))).allMatch(Outcome::saved);
         assertThat(to.batch(anywhere("checkins", 400, new Random(2)).stream()

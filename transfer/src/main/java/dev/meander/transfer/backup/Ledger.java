@@ -58,7 +58,7 @@ final class Ledger {
             long items = client.get(LAYER, ID).isPresent() ? 0 : client.countAll();
             Item ledger = client.get(LAYER, ID).orElse(null);
             if (ledger == null && items > 0) {
-                throw notEmpty(items);
+                throw isOpen(client) ? notEmpty(items) : lost();
             } else if (ledger == null) {
                 saved(claim(true).ifAbsent());
             } else if (Boolean.FALSE.equals(ledger.fields().get(CLAIM_FIELD))) {
@@ -200,6 +200,14 @@ final class Ledger {
             }
             return false;
         }
+    }
+
+    /** Nothing then says which backup the items are of, so no run may add to them. */
+    private static MeanderException lost() {
+        return conflict(
+                "the cluster is closed by an unfinished restore whose record is gone, as after a recovery. It may hold"
+                        + " only a part of the backup. Drop the layer " + LAYER
+                        + " and then all others, and restore again");
     }
 
     private static MeanderException notEmpty(long items) {
