@@ -78,8 +78,11 @@ class TableNumbersTest {
 
     @Test
     void aNumberWithinAQuotedValueSaysNothingOfTheMark() {
-        String table = "layer\tid\tlat\tlon\tvalue\tfields\tttl_s\n" + "t\ta\t1\t2\t\t\t896.840\n"
-                + "t\tb\t1.5\t2\t`Brot\tStück\t1,5\tEUR`\t\t\n";
+        String table = """
+                layer\tid\tlat\tlon\tvalue\tfields\tttl_s
+                t\ta\t1\t2\t\t\t896.840
+                t\tb\t1.5\t2\t`Brot\tStück\t1,5\tEUR`\t\t
+                """;
         assertThat(Reading.with("a.tsv", table).rows).hasSize(2);
     }
 }
