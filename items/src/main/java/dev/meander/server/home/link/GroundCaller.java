@@ -165,12 +165,6 @@ public final class GroundCaller {
         }
     }
 
-    /** Why no write should join those that wait for the key's range, or null. */
-    public @Nullable Failure admit(Key key) {
-        GroundTarget target = existingTarget(services.map().route(key));
-        return target == null ? null : target.admit(services.loop().nanos());
-    }
-
     /** After a {@link #check}: why no item should leave this key now, or null. Its note would stay for the retention time. */
     public @Nullable Failure admitDeparture(Key key) {
         GroundTarget target = existingTarget(services.map().route(key));

@@ -141,9 +141,18 @@ final class HomeLeader {
 
     /** See {@link ItemWrite#handBack}. */
     void handBack(Request request) {
+        if (!isCurrent()) {
+            return;
+        }
+        WriteResult result = failed(Wire.failure(
+                Failure.Code.NOT_SENT,
+                Wire.GROUND_SILENT,
+                "a ground range that the write needs has not answered in time"));
         ItemWrite itemWrite = itemWrites.get(request.name);
-        if (itemWrite != null && isCurrent()) {
-            itemWrite.handBack(request);
+        if (itemWrite != null) {
+            itemWrite.handBack(request, result);
+        } else if (inserts.stream().anyMatch(insert -> insert.waiting.remove(request))) {
+            request.reply.accept(result);
         }
     }
 

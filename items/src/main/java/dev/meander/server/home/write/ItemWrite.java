@@ -113,11 +113,20 @@ final class ItemWrite implements GroundCaller.Sender {
         Failure refusal = queued.size() >= MAX_QUEUED_PER_NAME
                 ? Overload.refuse(
                         home.services.counters(), WRITES_ITEM_BUSY, "too many writes of this item are waiting")
-                : pending != null ? home.ground.admit(stepKey()) : home.log.admit();
-        if (refusal == null) {
-            queued.add(next);
-        } else {
+                : pending != null ? null : home.log.admit();
+        if (refusal != null) {
             next.reply().accept(failed(refusal));
+            return;
+        }
+        queued.add(next);
+        Pending awaited = pending;
+        if (awaited != null) {
+            // It needs that change's ground as much as its own.
+            home.ground.check(stepKey(), null, verdict -> {
+                if (verdict != null && awaited.equals(pending)) {
+                    answerQueued(next, failed(verdict));
+                }
+            });
         }
     }
 
@@ -281,18 +290,14 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    /** Its client is about to give up, and would not know that a write which still waits for the check has had no effect. */
-    void handBack(Request hurried) {
-        WriteResult result = failed(Wire.failure(
-                Failure.Code.NOT_SENT,
-                Wire.GROUND_SILENT,
-                "a ground range that the write needs has not answered in time"));
+    /** Its client is about to give up, and would not know that a write which waits unlogged for the ground has had no effect. */
+    void handBack(Request hurried, WriteResult result) {
         if (checking != null && hurried.reply().equals(checking.reply())) {
             handedBack++;
             checking = null;
             finish(result);
-        } else if (checking != null && queued != null && queued.remove(hurried)) {
-            hurried.reply().accept(result);
+        } else if (checking != null || inspection != null || pending != null) {
+            answerQueued(hurried, result);
         }
     }
 
@@ -494,6 +499,12 @@ final class ItemWrite implements GroundCaller.Sender {
         request = null;
         if (answered != null) {
             answered.reply().accept(result);
+        }
+    }
+
+    private void answerQueued(Request one, WriteResult result) {
+        if (queued != null && queued.removeLastOccurrence(one)) {
+            one.reply().accept(result);
         }
     }
 
