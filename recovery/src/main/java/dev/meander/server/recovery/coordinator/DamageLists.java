@@ -30,9 +30,11 @@ final class DamageLists {
     private static final int SAVED_BYTES = 256 << 10;
 
     private final Function<Losses, CompletableFuture<Void>> store;
-    private final Tally setBack = new Tally();
-    private final Tally gone = new Tally();
-    private final Tally unsure = new Tally();
+    private final Tally setBack = new Tally(Findings.Items.NAMED);
+    private final Tally gone = new Tally(Findings.Items.NAMED);
+    /** Several steps of a run may list one item, so it keeps every name. */
+    private final Tally unsure = new Tally(Integer.MAX_VALUE);
+
     private final Set<String> files = new LinkedHashSet<>();
     private final SpanSet badBlocks = new SpanSet();
     private final Map<ItemName, Long> untraced = new LinkedHashMap<>();
@@ -217,6 +219,12 @@ final class DamageLists {
         /** Earlier runs have counted items that they have not named. */
         boolean unnamed;
 
+        private final int mostNames;
+
+        Tally(int mostNames) {
+            this.mostNames = mostNames;
+        }
+
         void inherit(Losses.Items saved) {
             saved.getFirstList().forEach(name -> names.add(ItemName.of(name)));
             count = saved.getCount();
@@ -229,7 +237,7 @@ final class DamageLists {
                 return false;
             }
             count++;
-            if (names.size() < Findings.Items.NAMED) {
+            if (names.size() < mostNames) {
                 names.add(name);
             }
             return true;
@@ -240,15 +248,17 @@ final class DamageLists {
             long bytes = 0;
             for (ItemName name : names) {
                 bytes += name.bytes().length;
-                if (bytes <= SAVED_BYTES) {
-                    saved.addFirst(name.toWire());
+                if (bytes > SAVED_BYTES) {
+                    break;
                 }
+                saved.addFirst(name.toWire());
             }
             return saved;
         }
 
         Findings.Items items() {
-            return new Findings.Items(count, List.copyOf(names));
+            return new Findings.Items(
+                    count, names.stream().limit(Findings.Items.NAMED).toList());
         }
     }
 }

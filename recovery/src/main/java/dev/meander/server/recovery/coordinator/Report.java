@@ -33,7 +33,7 @@ final class Report {
 
     private final Session session;
     private final UnsureFile file;
-    /** The versions of the first rows in the file. The comparison may find again what was saved before it. */
+    /** The versions of the rows in the file. The comparison may find again what was saved before it. */
     private final Map<ItemName, Long> saved = new HashMap<>();
 
     private final Set<String> givenUp = new TreeSet<>();
@@ -95,9 +95,7 @@ final class Report {
         List<Change> rows = found.stream()
                 .filter(row -> row.getVersion() > saved.getOrDefault(ItemName.of(row.getName()), 0L))
                 .toList();
-        rows.stream()
-                .limit(Findings.Items.NAMED - saved.size())
-                .forEach(row -> saved.put(ItemName.of(row.getName()), row.getVersion()));
+        rows.forEach(row -> saved.put(ItemName.of(row.getName()), row.getVersion()));
         if (!rows.isEmpty()) {
             damageLists.addFile(
                     file.append(rows.stream().map(session::withAllowance).toList(), session.clusterMillis()));

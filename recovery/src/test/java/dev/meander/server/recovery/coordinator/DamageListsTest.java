@@ -10,6 +10,7 @@ import dev.meander.wire.Losses;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,6 +19,22 @@ class DamageListsTest {
             .mapToObj(i -> ItemName.of("bikes".getBytes(UTF_8), ("b" + i).getBytes(UTF_8)))
             .sorted(Comparator.comparing(ItemName::homeKey))
             .toList();
+
+    @Test
+    void anUnsureItemCountsOnceHoweverManyThereAre() {
+        DamageLists damageLists = new DamageLists(_ -> completedFuture(null));
+        int items = Findings.Items.NAMED + 5;
+
+        for (ItemRepair.Harm harm : List.of(ItemRepair.Harm.UNSURE, ItemRepair.Harm.UNSURE, ItemRepair.Harm.LOST)) {
+            IntStream.range(0, items)
+                    .forEach(i ->
+                            damageLists.add(ItemName.of("bikes".getBytes(UTF_8), ("b" + i).getBytes(UTF_8)), harm));
+        }
+
+        assertThat(damageLists.unsure().count()).isEqualTo(items);
+        assertThat(damageLists.unsure().first()).hasSize(Findings.Items.NAMED);
+        assertThat(damageLists.gone().count()).isZero();
+    }
 
     /** The first run has counted six, and mended four of them. */
     @ParameterizedTest
