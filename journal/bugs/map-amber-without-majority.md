@@ -16,13 +16,13 @@ Both `status` and the map judged a range by its servers' states alone, and the m
 ## Fix
 
 A range with no leader, while one of its servers has been down for longer than an election takes, is said to fail. The status carries each range's
-verdict, and the map paints by it, so held and wholly damaged ranges are red too. A range whose servers are all up but cannot reach each other is
-still only "choosing a leader".
+verdict, and the map paints by it, so held and wholly damaged ranges are red too. A range whose servers were all up but could not reach each other was
+still only "choosing a leader". So servers now report the replicas that have long found no leader, and a range fails if most of its voters say so.
 
 ## Cost
 
-One more field in the status, which old clients ignore.
+One more field in the status, which old clients ignore, and one in a report.
 
 ## Test
 
-`SignalsScenarioTest.aRangeWhoseLastTwoServersCannotReachEachOtherIsSaidToFail`, which failed before.
+`SignalsScenarioTest.aRangeWhoseLastTwoServersCannotReachEachOtherIsSaidToFail`, and `soIsOneWhoseThreeServersCannot`. Both failed before.

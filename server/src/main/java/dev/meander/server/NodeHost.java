@@ -252,6 +252,7 @@ final class NodeHost implements Host {
                         replica.hint(),
                         replica.leadership().isPresent(),
                         replica.answersAsCaretaker(),
+                        replica.lacksMajority(),
                         loadOf(replica)))
                 .toList();
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.sim.cluster.Machine;
-import dev.meander.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +41,7 @@ class SignalsScenarioTest {
 
     @Test
     void soIsOneWhoseThreeServersCannot() {
-        boolean said = isSaidToFailWithItsLinksCut(false);
-
-        KnownIssue.shows(
-                "said to fail", () -> assertThat(said).as("said to fail").isTrue());
+        assertThat(isSaidToFailWithItsLinksCut(false)).isTrue();
     }
 
     private static boolean isSaidToFailWithItsLinksCut(boolean oneIsDown) {

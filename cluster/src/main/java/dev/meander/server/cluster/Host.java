@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 /** The node, as membership and placement see it. */
 public interface Host {
     /** One replica on this node. The load's traffic is whole only on the leader. */
-    record LocalRange(RangeHint hint, boolean leading, boolean caretaking, RangeLoad load) {}
+    record LocalRange(RangeHint hint, boolean leading, boolean caretaking, boolean lacksMajority, RangeLoad load) {}
 
     Loop loop();
 

@@ -122,7 +122,13 @@ final class Problems {
     }
 
     /** Returns whether the range is known not to serve. */
-    boolean inspect(RangeState state, int damagedCopies, boolean anySealed, boolean caretaken, long silenceNanos) {
+    boolean inspect(
+            RangeState state,
+            int damagedCopies,
+            boolean anySealed,
+            boolean caretaken,
+            boolean findsNoLeader,
+            long silenceNanos) {
         RangeDescriptor range = state.range();
         inRestore |= state.load().getInRestore();
         if (Barriers.isInForce(range)) {
@@ -158,7 +164,7 @@ final class Problems {
             held.add(range.getId());
         } else if (voters < policy.minReplicas()) {
             tooFew.add(range.getId());
-        } else if (state.leader() == 0 && down > 0 && unknown == 0) {
+        } else if (state.leader() == 0 && (down > 0 || findsNoLeader) && unknown == 0) {
             // A server counts as down only after longer than an election takes.
             (caretaken ? readOnly : divided).add(range.getId());
         } else {

@@ -40,6 +40,7 @@ final class RangeTracker {
      * @param accounted whether they cover every key but those of splits that are just being reported
      * @param splitOff the ranges whose keys were reported a moment ago by the leader of the range that they were split from
      * @param caretaken the ranges that were lately reported to answer reads, by a leader that cannot commit
+     * @param divided the ranges most of whose voters have lately reported that they find no leader
      */
     record View(
             List<RangeState> ranges,
@@ -47,7 +48,8 @@ final class RangeTracker {
             boolean sized,
             boolean accounted,
             Set<Long> splitOff,
-            Set<Long> caretaken) {}
+            Set<Long> caretaken,
+            Set<Long> divided) {}
 
     private static final class Entry {
         RangeLoad load = RangeLoad.getDefaultInstance();
@@ -63,6 +65,9 @@ final class RangeTracker {
         long movedNanos = Long.MIN_VALUE / 2;
         long caretakenNanos = Long.MIN_VALUE / 2;
         long seenNanos;
+
+        /** By node, when it last said that it finds no leader, if no leader has reported since. */
+        final Map<Long, Long> leaderlessNanos = new HashMap<>();
 
         @Nullable
         Order pending;
@@ -126,8 +131,12 @@ final class RangeTracker {
             entry(hint.getRange().getId(), now).describe(hint.getRange(), now);
         }
         report.getCaretakenList().forEach(range -> entry(range, now).caretakenNanos = now);
+        report.getLeaderlessList()
+                .forEach(range ->
+                        entry(range, now).leaderlessNanos.put(report.getServer().getId(), now));
         for (RangeLoad load : report.getLoadsList()) {
             Entry entry = entry(load.getRange(), now);
+            entry.leaderlessNanos.clear();
             boolean stillLags = load.getVoterUnknown() && entry.load.getVoterLags();
             entry.load = stillLags ? load.toBuilder().setVoterLags(true).build() : load;
             if (!load.getUnmeasured()) {
@@ -168,6 +177,7 @@ final class RangeTracker {
         Key accounted = Key.FIRST;
         final Set<Long> splitOff = new HashSet<>();
         final Set<Long> caretaken = new HashSet<>();
+        final Set<Long> divided = new HashSet<>();
         int unknown;
 
         void add(ClusterMap.Route route) {
@@ -185,6 +195,10 @@ final class RangeTracker {
             ranges.add(state(range, entry, now));
             if (now - entry.caretakenNanos < Timing.silence(host.map())) {
                 caretaken.add(route.id());
+            }
+            entry.leaderlessNanos.values().removeIf(said -> now - said >= Timing.silence(host.map()));
+            if (2 * entry.leaderlessNanos.size() > range.getMembers().getVotersCount()) {
+                divided.add(route.id());
             }
             unknown += entry.leader == 0 && now - entry.bornNanos < firstReportNanos ? 1 : 0;
         }
@@ -215,7 +229,8 @@ final class RangeTracker {
                     unknown <= ranges.size() / RANGES_PER_UNKNOWN,
                     accounted.equals(Key.END),
                     splitOff,
-                    caretaken);
+                    caretaken,
+                    divided);
         }
     }
 

@@ -107,6 +107,8 @@ final class Reporter {
                 }
             } else if (local.caretaking()) {
                 report.addCaretaken(local.hint().getRange().getId());
+            } else if (local.lacksMajority()) {
+                report.addLeaderless(local.hint().getRange().getId());
             }
         }
         boolean send = news || now >= dueNanos || (look && work(report) > BUSY * meanWork + IDLE_MICROS);

@@ -85,6 +85,7 @@ final class Statuses {
                                 quarantined.count(range.range().getId()),
                                 sealed.contains(range.range().getId()),
                                 view.caretaken().contains(range.range().getId()),
+                                view.divided().contains(range.range().getId()),
                                 silenceNanos)),
                 () -> {
                     report.addSetups(heard, host.version().current());

@@ -36,7 +36,7 @@ class ProblemsTest {
         RangeLoad idle = RangeLoad.getDefaultInstance();
         RangeState state = new RangeState(range.build(), 1, idle, Traffic.NONE, Traffic.NONE, 0, null, false, 0, 0, 0);
 
-        assertThat(problems.inspect(state, 0, false, false, 0)).isFalse();
+        assertThat(problems.inspect(state, 0, false, false, false, 0)).isFalse();
         assertThat(problems.list(List.of(), true))
                 .extracting(Problem::getWhat)
                 .isEqualTo(problem ? List.of("Ranges that the loss of one zone would stop: 7.") : List.of());
