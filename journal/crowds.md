@@ -96,4 +96,5 @@ This crowd is near the limit of three servers, so its one halving can come late.
 then send less, the loops fall to 40%, and writes are refused. What overflows them is not established. Suspects: copies, which give way to nothing; new pieces, which have no rest until their first reply; and calls by old maps, about 1,000 a second after a split. The old design was not run at this size. [crowds-at-scale.md](crowds-at-scale.md) has the causes, and what real machines showed.
 
 A crowd of *searches* that each need all of it remains beyond any placement: 12,000 a second are mostly refused, and 529 calm searches on the same ground failed with them. The planner learns that only by spreading it, and stopped at nine servers.
+Turns go by range, so a server cannot spare a calm search of the crowd's own range. Turns by link would not do, since one gateway carries both. No cure was tried. `ReadQueueTest.aCrowdCostsNoOtherCallerItsReadOfTheSameRange` is expected to fail.
 The old design was not run on this.

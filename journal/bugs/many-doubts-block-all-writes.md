@@ -12,7 +12,8 @@ which lets such a stamp pass.
 **Fix.** While the list is incomplete, every write carries `outranks_doubt`.
 
 A drop is still refused for those 20 minutes, since it cannot name the writes that it must make stale. It could carry the client's id and highest stamp instead, for every home to keep until the clock has passed that. This would also
-end a drop's wait for writes in doubt. It was not tried.
+end a drop's wait for writes in doubt. It was not tried, for want of time: every home would keep that through splits and recoveries, and inserts have no id to name.
+Letting the drop pass when those stamps are over 20 minutes ahead was rejected by reasoning. If the clock leapt forward again, such a write would come after the drop. `ManyDoubtsTest.aLayerIsDroppedAfterMoreThanAreListed` is expected to fail.
 
 **Cost.** The receipts of those writes stay until the clock has passed their stamps.
 

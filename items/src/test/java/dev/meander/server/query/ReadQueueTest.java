@@ -173,6 +173,24 @@ class ReadQueueTest {
     }
 
     @Test
+    void aCrowdCostsNoOtherCallerItsReadOfTheSameRange() {
+        for (int i = 0; i < 10_000; i++) {
+            queue.submit(1, read("crowd", 1000), caller);
+        }
+        queue.submit(
+                1,
+                read("calm", 20),
+                new Caller(new Host(), 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, 0, _ -> {}));
+        for (int i = 0; i < 10_000; i++) {
+            host.pass();
+        }
+
+        assertThat(host.refusals).isPositive();
+        KnownIssue.shows(
+                "served", () -> assertThat(events.contains("calm")).as("served").isTrue());
+    }
+
+    @Test
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
         queue.submit(

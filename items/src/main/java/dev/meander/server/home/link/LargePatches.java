@@ -22,7 +22,7 @@ public final class LargePatches {
         this.isDown = isDown;
     }
 
-    /** @param ground the keys whose ranges the patch needs */
+    /** The patch needs the ranges of these keys. */
     public void enter(Window.Turn turn, int itemBytes, List<Key> ground) {
         patches.add(new Patch(turn, ground));
         window.enter(turn, itemBytes);
