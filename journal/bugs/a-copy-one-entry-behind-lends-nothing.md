@@ -19,6 +19,10 @@ It costs one more read of the block's keys.
 **That fix served old values without a word,** as a model reviewing it found. A write in place leaves no note, so a row that has stayed may be outdated. If no home can tell, each such item is now listed as having gone back
 (`itsRowsAreListedSinceItMayHaveMissedAWriteInPlace`). The list then also names items that are whole, since no disk says which were written. The unsure file was not used for them: an import could undo a patch that the log's end has applied.
 
+**That listed only lent rows,** as a model testing it found on real processes. The best copy's older runs have rows at the block's keys too, and some 550 of 600 rewritten items came back old and unlisted, as in 0.5.0.
+One rule now lists every row that the new range takes at those keys, unless a home or a current copy without that bad block can tell (`Lending.listDoubtful`, `soIsAnOldRowOfTheBestCopyThatShowsThrough`).
+A small block can span most of a range, so the list can name most of its items.
+
 **What cannot be fixed.** If the lender has missed a departure whose note is in a bad block or forgotten, and the home is lost, no disk says which item left. All such rows are unsure, and rightly so.
 
 **Test.** `SoundCopyScenarioTest.aBadBlockCountsInARangeThatTheLogAbsorbs`, and in `DoubtfulRowsScenarioTest` the five from `soDoesOneThatLacksOnlyAppliedEntriesWhichChangedNothing` on.

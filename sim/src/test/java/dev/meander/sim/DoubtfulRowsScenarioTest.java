@@ -304,6 +304,24 @@ class DoubtfulRowsScenarioTest {
         assertThat(findings.setBack().first()).containsExactlyInAnyOrder(B0, bike(1).stored());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsAnOldRowOfTheBestCopyThatShowsThrough(boolean hasLender) {
+        DiskImage before = best.drive.image.copy();
+        lagging.stop(false);
+        stage.put(bike(0), PARIS);
+        stage.world.runFor(3 * SECONDS);
+        stopAll();
+        showThrough(PARIS, before);
+        loseReplicas(best, Span.HOMES);
+        loseReplicas(lagging, hasLender ? Span.HOMES : Span.ALL);
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertThat(findings.setBack().first()).containsExactly(B0);
+    }
+
     /** Without the note, no disk says which of the two bikes has gone. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

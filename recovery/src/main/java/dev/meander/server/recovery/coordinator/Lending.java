@@ -127,7 +127,7 @@ final class Lending {
 
     /** A small block can lie between nearly all keys, so only what the best copy lacks is lent. */
     private CompletableFuture<Void> lend(Plan.Loan loan) {
-        if (loan.lenders().isEmpty() && plan.damagedHomes().isEmpty()) {
+        if (loan.lenders().isEmpty() && !plan.lost().overlaps(Span.HOMES)) {
             return completedFuture(null);
         }
         Map<Place, Long> held = new HashMap<>();
@@ -151,29 +151,41 @@ final class Lending {
     /** A lagging copy's row may have been deleted since. Unless some home would know of that, it is only a spare. */
     private CompletableFuture<?> lend(Plan.Loan loan, Copy lender, List<Place> lacking) {
         Spares.Source source = new Spares.Source(lender, loan.span(), loan.best());
-        boolean current = Plan.haveSameLog(lender, loan.best()) || Plan.lacksOnlyTail(lender, loan.best());
+        boolean current = loan.isCurrent(lender);
         return gone(loan, lender, lacking).thenCompose(gone -> {
             Map<Boolean, List<Place>> sure = lacking.stream()
                     .filter(item -> !gone.contains(item))
                     .collect(partitioningBy(item -> current
                             || plan.knowsDeletes(ItemName.of(item.getName()).homeKey(), lender)));
+            listDoubtful(loan, lender, requireNonNull(sure.get(true)));
             return lend(source, requireNonNull(sure.get(true)))
                     .thenCompose(_ -> lendIfStayed(loan, source, requireNonNull(sure.get(false))));
         });
     }
 
-    /** A write in place leaves no note. So a row that has stayed may still be old, and no home is left to tell the comparison. */
     private CompletableFuture<?> lendIfStayed(Plan.Loan loan, Spares.Source source, List<Place> items) {
         return stayed(loan, source.lender(), items).thenCompose(test -> {
             Map<Boolean, List<Place>> stayed = items.stream().collect(partitioningBy(test));
             List<Place> rows = requireNonNull(stayed.get(true));
-            rows.stream()
-                    .filter(row -> !isLent(row))
-                    .forEach(row -> damageLists.add(ItemName.of(row.getName()), ItemRepair.Harm.SET_BACK));
+            listDoubtful(loan, source.lender(), rows);
             return lend(source, rows)
                     .thenCompose(
                             _ -> addSpares(requireNonNull(stayed.get(false)).iterator(), source));
         });
+    }
+
+    /**
+     * Of the rows that the new range takes from this copy. The block may have held a later write of any, and one in place leaves no
+     * note. Only a home, or a copy that has all that the block had, would tell.
+     */
+    private void listDoubtful(Plan.Loan loan, Copy source, List<Place> rows) {
+        if (!loan.isWhole()) {
+            rows.stream()
+                    .filter(row -> !isLent(row))
+                    .map(row -> ItemName.of(row.getName()))
+                    .filter(name -> !plan.knowsDeletes(name.homeKey(), source))
+                    .forEach(name -> damageLists.add(name, ItemRepair.Harm.SET_BACK));
+        }
     }
 
     /** Which of the lender's items are proven not to have left their keys by an entry that the best copy has applied. */
@@ -207,6 +219,10 @@ final class Lending {
         Spares.Source source = new Spares.Source(loan.best(), loan.span(), loan.best());
         return gone(loan, loan.best(), items).thenCompose(gone -> {
             List<Place> left = items.stream().filter(gone::contains).toList();
+            listDoubtful(
+                    loan,
+                    loan.best(),
+                    items.stream().filter(item -> !gone.contains(item)).toList());
             return give(source, Lend.newBuilder().addAllGone(left))
                     .thenCompose(_ -> addSpares(left.iterator(), source));
         });

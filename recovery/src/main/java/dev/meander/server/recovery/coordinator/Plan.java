@@ -66,7 +66,20 @@ record Plan(
             Span span,
             Copy best,
             List<Copy> lenders,
-            @Nullable Copy witness) {}
+            @Nullable Copy witness) {
+        /** Whether the lender has had every entry that the best copy's rows are from. */
+        boolean isCurrent(Copy lender) {
+            return haveSameLog(lender, best) || lacksOnlyTail(lender, best);
+        }
+
+        /** Whether some lender has all that the block had. */
+        boolean isWhole() {
+            return lenders.stream()
+                    .filter(this::isCurrent)
+                    .anyMatch(lender ->
+                            lender.getDamagedList().stream().map(Wire::span).noneMatch(span::overlaps));
+        }
+    }
 
     /**
      * One new range.
