@@ -76,7 +76,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         this.worker = worker;
         this.channel = channel;
         this.valve = new Valve(pace, this::received, this::hold, resetOnFailure);
-        this.hangUp = new HangUp(this, channel);
+        this.hangUp = new HangUp(this::working, channel);
         this.stale =
                 new StaleInput(channel, worker.pauses(), () -> working() || !waiting.isEmpty() || valve.hasInput());
     }
