@@ -18,4 +18,6 @@
 
 **Still open.** A range stays unavailable if its new leader holds a change that it does not know to be committed, as when the old one died amid a write. It may have been acknowledged, or may yet be overwritten, so neither answer is safe. Listings, counts of layers and feeds need a leader that has committed.
 
+The tester's script, asking 14 s after the kill on a very busy machine, held in six runs of eight. Five of those showed the new problem in `status`. In the other two, all 60 reads failed. The one whose logs we read had lost its last space amid a write to the disk, so that the full server's log had stopped and no leader was elected. That is the known issue of a server that stays full.
+
 **Test.** `FullFollowerScenarioTest.readsGoOnWhenItIsBehindAndTheLeaderDies`, and `LeaseRulesScenarioTest` for rule 9. `searchesGoOnWhenItIsBehindAndTheLeaderDiesAmidAWrite` is expected to fail.
