@@ -18,6 +18,10 @@ Whichever task is left catches up, and then goes back to the other's offset. Con
 
 **Cost.** One read of the offsets a second. After a woken worker, all changes since its pause come again, even if it sent none. If that cursor has expired, the task fails.
 
-**Still open.** Old changes stay last if the woken worker sends them and dies before it saves its offset, or if the successor overwrites that offset before its next look. Only the broker could end that, as it does with transactions.
+**A hole in that fix.** A model tried six slices and the default flush interval. On waking, Connect's overdue flush saved the woken task's own offset, so it saw no rival and sent old changes for 2 s. The rebalance that stopped it moved the successor too, whose last commit overwrote the offset to go back to.
+Now a task that has stood for 10 s also keeps still for 5 s, whatever offset it sees. That costs 5 s after an outage or a pause of the connector. That model's script, which pauses a worker under heavy writes, still gives a wrong copy, probably from the records that the worker held.
 
-**Test.** `SourceTaskTest.whatAWokenWorkerHadBeenHandedIsUndone` and `aWokenTaskHandsOverNothingMore`. `soIsWhatItSentBeforeItDied` is expected to fail.
+**Still open.** Old changes stay last if the woken worker sends some, and no task sees the offset that it then saves: it dies first, or that offset is overwritten. It sends some if it held a page at the pause, if its clock stood still, or if its worker takes over 5 s to stop it.
+No connector can end this. Connect sends a page without asking its task again, and if the worker then dies, only the topic shows it, which a task cannot read. A key of offsets for each task would end the overwriting. That was not tried, since it changes the released layout of offsets.
+
+**Test.** `RivalTasksTest`, `SourceTaskTest.whatAWokenWorkerHadBeenHandedIsUndone` and `aWokenTaskHandsOverNothingMore`. `soIsWhatItSentBeforeItDied` and `soIsWhatItSentJustBeforeItsSuccessorWasMoved` are expected to fail.

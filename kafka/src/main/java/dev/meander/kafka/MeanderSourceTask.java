@@ -36,7 +36,7 @@ public final class MeanderSourceTask extends SourceTask {
     /** Connect saves an offset only with a record, and the cursor of the last change would expire. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
-    private final RivalTasks rivals = new RivalTasks();
+    private final RivalTasks rivals = new RivalTasks(System::nanoTime);
 
     private @Nullable SourceConfig config;
     private @Nullable MeanderClient client;
@@ -240,8 +240,8 @@ public final class MeanderSourceTask extends SourceTask {
         if (saved != null) {
             hasOffset = true;
             cursor = cursorOf(saved);
-            rivals.beginAt(saved);
         }
+        rivals.beginAt(saved);
     }
 
     private static String cursorOf(Map<String, Object> offset) {

@@ -3,6 +3,7 @@ package dev.meander.kafka;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -20,35 +21,52 @@ final class RivalTasks {
     private static final Duration LOOK = Duration.ofSeconds(1);
     private static final Duration STILL = Duration.ofSeconds(5);
 
+    /** A worker's default session. A task that has stood for so long may have been replaced, and its own late offset may hide that. */
+    private static final Duration SESSION = Duration.ofSeconds(10);
+
     final String self = UUID.randomUUID().toString();
 
     private @Nullable Map<String, Object> seen;
     private @Nullable Map<String, Object> unrepaired;
-    private long lookNanos = System.nanoTime();
-    private long stillNanos = lookNanos;
+    private final LongSupplier clock;
+    private long lookNanos;
+    private long stillNanos;
+    private long askedNanos;
+
+    RivalTasks(LongSupplier clock) {
+        this.clock = clock;
+    }
 
     /** The task goes on from this offset, whoever has saved it. */
-    void beginAt(Map<String, Object> offset) {
+    void beginAt(@Nullable Map<String, Object> offset) {
         seen = offset;
+        lookNanos = clock.getAsLong();
+        stillNanos = lookNanos;
+        askedNanos = lookNanos;
     }
 
     /** To be asked just before records are handed over. */
     boolean forbidSending(Supplier<@Nullable Map<String, Object>> saved) {
-        if (System.nanoTime() - lookNanos >= 0) {
+        if (clock.getAsLong() - lookNanos >= 0) {
             Map<String, Object> offset;
             try {
                 offset = saved.get();
             } catch (ConnectException e) {
                 throw new RetriableException(e.getMessage(), e);
             }
-            lookNanos = System.nanoTime() + LOOK.toNanos();
+            lookNanos = clock.getAsLong() + LOOK.toNanos();
             if (offset != null && !self.equals(offset.get(TASK)) && !offset.equals(seen)) {
                 seen = offset;
                 unrepaired = offset;
-                stillNanos = System.nanoTime() + STILL.toNanos();
+                stillNanos = clock.getAsLong() + STILL.toNanos();
             }
         }
-        return System.nanoTime() - stillNanos < 0;
+        long now = clock.getAsLong();
+        if (now - askedNanos > SESSION.toNanos()) {
+            stillNanos = now + STILL.toNanos();
+        }
+        askedNanos = now;
+        return now - stillNanos < 0;
     }
 
     /** The offset to go back to, once. Only for a task that has caught up: to go forward would leave its own repeats last. */

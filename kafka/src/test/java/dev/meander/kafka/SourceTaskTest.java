@@ -177,6 +177,19 @@ class SourceTaskTest {
         KnownIssue.shows("the copy", () -> assertThat(idsInTopic).as("the copy").isEmpty());
     }
 
+    /** The rebalance that stops the woken task moves its successor too, whose last offset is then saved last. */
+    @Test
+    void soIsWhatItSentJustBeforeItsSuccessorWasMoved() throws Exception {
+        var unused = sendAnOldPutLate();
+        Map<Map<String, ?>, Map<String, Object>> successors = Map.copyOf(saved);
+        saved.putAll(sent);
+        saved.putAll(successors);
+
+        pollUntilTheCopyIsEmpty(start(0, 1));
+
+        KnownIssue.shows("the copy", () -> assertThat(idsInTopic).as("the copy").isEmpty());
+    }
+
     private void pollUntilTheCopyIsEmpty(SourceTask task) throws InterruptedException {
         for (int polls = 0; polls < 10 && !idsInTopic.isEmpty(); polls++) {
             poll(task);
