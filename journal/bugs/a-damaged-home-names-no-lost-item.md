@@ -18,3 +18,6 @@ Those names were at first only in the command's memory, so a run that was interr
 **Cost.** One more read of that copy.
 
 **Test.** `DoubtfulRowsScenarioTest.aHomeWithABadBlockNamesTheLostItemsOfItsOtherRows` and `soDoItsLogAndALaggingCopyOfTheBlock`.
+
+**A twin.** A model fixing recovery found by reading that such a name was dropped as soon as the comparison met the item, even in an older version. So an item whose last write only the damaged home knew went back unlisted.
+The versions are now compared (`DoubtfulRowsScenarioTest.itsLogAlsoShowsThatAnItemHasGoneBack`). A write in that log which was refused lists its item too.

@@ -166,6 +166,22 @@ class DoubtfulRowsScenarioTest {
         assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
     }
 
+    /** The ground's only copy has missed the write. */
+    @Test
+    void itsLogAlsoShowsThatAnItemHasGoneBack() {
+        lagging.stop(true);
+        stage.put(bike(0), PARIS);
+        stopAll();
+        best.drive.damage(Span.HOMES);
+        loseReplicas(best, Span.GROUND);
+        loseReplicas(lagging, Span.HOMES);
+
+        Findings findings = recover();
+
+        assertThat(served()).containsExactlyInAnyOrder("b0", "b1");
+        assertThat(findings.setBack().first()).containsExactly(B0);
+    }
+
     @Test
     void anOldCopyLendsNoRowWhoseDeleteABadBlockOfItsHomeMayHide() {
         deleteAfterASnapshot();

@@ -8,6 +8,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Evidence;
 import dev.meander.wire.Losses;
 import dev.meander.wire.Place;
 import java.util.ArrayList;
@@ -95,9 +96,20 @@ final class DamageLists {
         untraced.merge(name, version, Math::max);
     }
 
-    /** The comparison has met this item, and will list it if it is harmed. */
-    void traced(ItemName name) {
-        changed |= untraced.remove(name) != null;
+    /** The comparison has met this item, and will list it if it is harmed. But it does not know of the write that the home has left out. */
+    void traced(ItemName name, List<Evidence> evidence) {
+        Long known = untraced.get(name);
+        if (known == null) {
+            return;
+        }
+        if (evidence.stream().allMatch(each -> each.getVersion() < known)) {
+            if (evidence.stream().noneMatch(each -> each.getKind() == Evidence.Kind.ITEM)) {
+                return;
+            }
+            add(name, ItemRepair.Harm.SET_BACK);
+        }
+        untraced.remove(name);
+        changed = true;
     }
 
     /** After the comparison, those that it has not met are unsure. */

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,7 +66,7 @@ final class Reconciler {
     private final SpanSet revived;
     private final SpanSet behind;
     private final SpanSet badBlocks;
-    private final Consumer<ItemName> onCompared;
+    private final BiConsumer<ItemName, List<Evidence>> onCompared;
     private final long passBytes;
     private final Consumer<String> progress;
     private final long items;
@@ -88,7 +89,7 @@ final class Reconciler {
             SpanSet revived,
             SpanSet behind,
             SpanSet badBlocks,
-            Consumer<ItemName> onCompared,
+            BiConsumer<ItemName, List<Evidence>> onCompared,
             long items,
             long passBytes,
             Consumer<String> progress) {
@@ -447,7 +448,7 @@ final class Reconciler {
                 key -> requireNonNull(marks.floorEntry(key)).getValue();
         List<Suspect> suspects = new ArrayList<>();
         some.forEach((name, all) -> {
-            onCompared.accept(name);
+            onCompared.accept(name, all);
             long mark = markAt.applyAsLong(name.homeKey());
             LeftOutChange leftOut = revived.contains(name.homeKey()) ? LeftOutChange.of(all, markAt, behind) : null;
             List<Evidence> evidence = leftOut == null ? all : leftOut.evidence();
