@@ -30,6 +30,8 @@ At first a range that was down held the whole window, which `ForwardingScenarioT
 | 0.5 s | 232 | 8 |
 | 0.6 s | 265 | 222 |
 
+On real processes as above, on a busy machine, three batches in a row left 0, 2,250 and 44 of their 3,000 patches in doubt. The 2,250 were not traced. Their last answer was a refusal for load, which cannot end an earlier doubt.
+
 **Cost.** A hint in a ground range's replies, if its items are large. A burst of such patches takes a few more round trips, and single ones that wait for over about 3 s are refused.
 
 **Left.** With checkpoints of over half a second, a write's entries each wait for one. The window takes such pauses for a failure's stall, and so does not learn how slow the ground is.
