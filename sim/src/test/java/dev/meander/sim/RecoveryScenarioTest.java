@@ -192,9 +192,11 @@ class RecoveryScenarioTest {
             cluster.order(Order.newBuilder().setRange(left).setMerge(right));
             return cluster.rangeOf(BORDER).getId() == left;
         });
+        cluster.machines.forEach(machine -> machine.drive.checkpointNanos = 60 * SECONDS);
         put(0, 5, SYDNEY);
         put(20, 25, PARIS);
         restartAll(machine -> {
+            machine.drive.checkpointNanos = 0;
             assertThat(machine.drive.image.records()).containsKey(right);
             machine.drive.setAside();
             machine.configure(cluster.settings);

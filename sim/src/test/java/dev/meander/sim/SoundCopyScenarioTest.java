@@ -413,11 +413,11 @@ class SoundCopyScenarioTest {
             stage.cluster.order(Order.newBuilder().setRange(left).setMerge(right));
             return stage.cluster.rangeOf(border).getId() == left;
         });
-        damaged.drive.checkpointsHang = true;
+        damaged.drive.checkpointNanos = 60 * SECONDS;
         sound.stop(true);
         write(Write.put("bikes", "b9", ROME.lat(), ROME.lon(), new byte[1]));
         stopAll(false);
-        damaged.drive.checkpointsHang = false;
+        damaged.drive.checkpointNanos = 0;
         assertThat(damaged.drive.image.records()).containsKey(right);
         damaged.drive.damage(Span.of(item));
         damaged.drive.damage(Span.of(bike(0).stored().homeKey()));

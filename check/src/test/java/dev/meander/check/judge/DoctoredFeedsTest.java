@@ -53,13 +53,14 @@ class DoctoredFeedsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCursorMayExpireOnceAllDisksHaveBeenSetBack(boolean before) {
+    @CsvSource({"true, true", "false, true", "true, false"})
+    void aCursorMayExpireOnceAllDisksHaveBeenSetBack(boolean before, boolean all) {
         give("sabd");
         Event.Call restore = before ? ok(10, 11) : ok(14, 15);
-        story.events.add(new Event.Loss(restore.start(), restore.end(), restore.end(), null, List.of()));
+        story.events.add(
+                new Event.Loss(restore.start(), restore.end(), restore.end(), all ? null : List.of(7L), List.of()));
         story.events.add(new Changes(feed, Story.ended(12, 13, Event.CURSOR_EXPIRED), List.of(), "", false));
-        assertThat(story.broken().contains(Promise.FEED)).isEqualTo(!before);
+        assertThat(story.broken().contains(Promise.FEED)).isEqualTo(!(before && all));
     }
 
     @ParameterizedTest
