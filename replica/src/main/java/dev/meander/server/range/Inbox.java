@@ -88,6 +88,7 @@ final class Inbox {
             Replica replica = table.get(declined.getRange());
             if (replica != null) {
                 replica.raft().giveUpTransferTo(declined.getReplica());
+                replica.leadership().ifPresent(leader -> leader.declinedBy(declined.getReplica()));
             }
         }
         batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));

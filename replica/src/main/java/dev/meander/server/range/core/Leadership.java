@@ -96,6 +96,9 @@ public final class Leadership {
     /** By node, for the next entry. */
     private final Map<Long, DiskProgress> hearsay = new TreeMap<>();
 
+    /** When each voter last turned down an offer of the lead. */
+    private final Map<Long, Long> declinedNanos = new TreeMap<>();
+
     private final Freeze freeze;
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
@@ -296,8 +299,33 @@ public final class Leadership {
         return best != 0;
     }
 
-    /** A range that is moving goes to its newest member, as the older ones may be the next to leave. */
+    /** The voter cannot serve, and may never be able to while this range waits for it. */
+    public void declinedBy(long voter) {
+        declinedNanos.put(voter, services.loop().nanos());
+    }
+
+    /** An offer stops the writes. A move can wait, so it makes none while all whom it could ask have just declined. */
+    private void handOverToLeave() {
+        long since = services.loop().nanos() - services.map().failover().electionNanos();
+        if (replica.descriptor().getMembers().getVotersList().stream()
+                .filter(voter -> voter != replica.self() && raft.isActive(voter) && peers.canLead(Ids.nodeOf(voter)))
+                .anyMatch(voter -> lastDecline(voter) < since)) {
+            handOver(0);
+        }
+    }
+
+    private long lastDecline(long voter) {
+        return declinedNanos.getOrDefault(voter, Long.MIN_VALUE);
+    }
+
+    /**
+     * Those that have declined come last, in turn. A range that is moving goes to its newest member, as the older ones may be the
+     * next to leave.
+     */
     private boolean isBetterSuccessor(long voter, long other) {
+        if (lastDecline(voter) != lastDecline(other)) {
+            return lastDecline(voter) < lastDecline(other);
+        }
         return replica.descriptor().getLeaving() == replica.self()
                 ? ReplicaMove.joinedAt(voter) > ReplicaMove.joinedAt(other)
                 : raft.match(voter) > raft.match(other);
@@ -329,7 +357,7 @@ public final class Leadership {
         checkState(mayReshape() || step instanceof Step.Wait, "range %s has a change under way", replica.id());
         switch (step) {
             case Step.Wait _ -> {}
-            case Step.HandOver _ -> handOver(0);
+            case Step.HandOver _ -> handOverToLeave();
             case Step.Signal(MergeSignal signal) ->
                 RangeMerge.nodes(replica.descriptor())
                         .forEach(node -> peers.to(node).addMerges(signal));
