@@ -8,7 +8,7 @@
 
 **Fix.** Voters that have declined come last, in turn. While all have just declined, a move makes no offer, for one election time-out.
 
-**Not traced.** Why that voter waited for its rows for the whole minute.
+**Not mended.** That voter waited for the whole minute. Its range was first in line to be loaded, while one to three other reads were always under way on its server. Why those never ended was not traced.
 
 **Cost.** None. If every voter declines, a move waits up to an election time-out longer.
 
