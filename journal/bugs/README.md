@@ -16,6 +16,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A cold answer timed out as it came](a-cold-answer-timed-out-as-it-came.md)
 - [With no room for rows, one part of a cold answer outlasts a short timeout](a-cold-part-outlasts-a-short-timeout.md)
 - [A write met a conflict that its item had never been in](a-conflict-for-a-deleted-item.md)
+- [A write that met a conflict could take two timeouts](a-conflict-took-two-timeouts.md)
 - [A recovery stopped because a spare copy was erased while it was read](a-copy-erased-while-it-was-read.md)
 - [`recover` took out items that a sound copy had, one entry behind](a-copy-one-entry-behind-lends-nothing.md)
 - [A cursor that sleeps through 512 barriers expires](a-cursor-expires-after-512-barriers.md)
@@ -48,6 +49,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One follower's full disk ran the sound servers out of memory](a-full-follower-kills-its-peers.md)
 - [A server below its reserve that fell behind the log never caught up](a-full-follower-never-catches-up.md)
 - [A full heap in the application cut answers short, or left calls without an end](a-full-heap-cut-answers-short.md)
+- [One large value ended the watches of a gateway, also those of other layers](a-full-link-ended-watches.md)
 - [A full server logged more than it could retire, and stayed full](a-full-servers-log-takes-its-room.md)
 - [A gateway that was short of direct memory put one caller's items into another's answer](a-gateway-mixed-callers-answers.md)
 - [A gateway went on trying a write whose caller had hung up](a-gateway-retried-for-callers-that-had-gone.md)
@@ -67,6 +69,8 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [One layout request made tens of thousands of empty ranges, and the cluster stopped serving](a-layout-wrecks-a-small-cluster.md)
 - [A lease remembered only its last waiter, and a scan went on after its timeout](a-lease-forgot-its-waiters.md)
 - [A range that moved off its leader had no replica to search](a-leaving-leader-left-no-reader.md)
+- [A leaving leader offered its lead to one voter for good](a-leaving-leader-offered-its-lead-to-one-voter-for-good.md)
+- [A load ended in doubt long after a range had lost its majority](a-load-ended-in-doubt-without-a-majority.md)
 - [A load can take twice its timeout](a-load-takes-two-timeouts.md)
 - [A replica that was still reading its rows held up the writes of its range](a-loading-replica-held-up-writes.md)
 - [A loading server left writes to dead ground in doubt](a-loading-server-left-writes-to-dead-ground-in-doubt.md)
@@ -87,6 +91,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A bulk insert could be logged in an entry that no frame holds](a-padded-insert.md)
 - [A patch that `recover` had left out was answered as saved](a-patch-that-is-left-out-is-called-saved.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
+- [A pause of the control range's leader made old items late in a recovery](a-paused-control-leader-made-items-late.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [With npm's `eventsource`, a quiet watch could not resume](a-quiet-watch-lost-its-cursor.md)
 - [The map gave every caller the position of a busy item](a-range-splits-at-its-busiest-item.md)
@@ -109,6 +114,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A partner's restart ended its pair without proof](a-restart-ended-a-pair.md)
 - [A full server that was restarted never thinned out its kept rows](a-restarted-full-server-never-thins.md)
 - [A restore said "complete" after a recovery had lost items that expire](a-restore-trusts-parts-from-before-a-recovery.md)
+- [A restore that had lost its record was called complete](a-restore-without-its-ledger-was-called-complete.md)
 - [A restored zone confirmed itself](a-restored-zone-confirmed-itself.md)
 - [`recover` let a finished drop take items that it had spared](a-revived-drop-takes-what-it-spared.md)
 - [After a recovery, fast clocks expired items early](a-revived-home-follows-fast-clocks.md)
@@ -126,6 +132,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A split left a removed part's record of history](a-split-left-a-removed-parts-tenure.md)
 - [With slow checkpoints, a split takes its new ranges out of service for seconds](a-split-on-slow-disks-fails-searches.md)
 - [With a long lease, a server's death failed a few percent of writes](a-split-renews-a-dead-lease.md)
+- [A spreadsheet's `TRUE` became a text](a-spreadsheets-true-became-a-text.md)
 - [A stale copy of the log's tail is spliced into another group](a-stale-copy-of-the-logs-tail.md)
 - [A client took a restarted server's old map, and searched at a former owner](a-stale-source-sets-the-map-back.md)
 - [A watch that was stopped in its listing left ghosts](a-stopped-watch-left-ghosts.md)
@@ -170,6 +177,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A report that was no longer renewed seemed outlived](an-unrenewed-report-seemed-outlived.md)
 - [A backup did not wait out an outage that was under way when it started](backup-gives-up-at-once.md)
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
+- [Batches for slow ground ended in doubt, and were not refused](batches-for-slow-ground-ended-in-doubt.md)
 - [A broken link refused writes if the range had been slow just before](broken-link-refuses-after-slow-spell.md)
 - [With credentials, one wrong wall clock kept a cluster down](certificates-need-right-clock.md)
 - [Changing fences lost enters](changing-fences-lost-enters.md)
@@ -244,6 +252,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A stopped import said that rows were saved which were not](import-names-wrong-line.md)
 - [A height, and columns past the thirtieth, were left out without a note](import-omits-without-a-note.md)
 - [`1.200` was 1.2 or 1200, by the order of the rows](import-reads-thousands-by-row-order.md)
+- [`import` refused a TSV file that `export` had written](import-refused-an-exported-tsv.md)
 - [`--rest-as-value` made texts of JSON numbers, booleans, nulls and objects](import-retypes-json-members.md)
 - [An import left out the items in a list of lists](import-skips-list-of-lists.md)
 - [An export's row was refused as a row of totals](import-takes-an-item-for-totals.md)
@@ -312,10 +321,11 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server's metrics named layers and grants to a caller without a token](open-metrics-name-layers.md)
 - [An export published another export's unfinished file](overlapping-exports-publish-a-part.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
+- [Five failures under overload had no test](overloads-in-the-simulator.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
 - [Searches answered from a cluster that was only partly restored](part-of-a-restore-passes-for-all.md)
-- [A small batch of patches of large items ends in doubt (open)](patches-of-large-items-end-in-doubt.md)
+- [A small batch of patches of large items ends in doubt (partly fixed)](patches-of-large-items-end-in-doubt.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
 - [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
 - [A pending change kept its whole request in memory](pending-changes-kept-their-requests.md)
@@ -407,6 +417,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
 - [`recover` missed a bad block in a range that a copy's log absorbs](survey-misses-a-bad-block-behind-a-merge.md)
 - [`meander check` blamed the client for the wait of its own threads](the-check-timed-its-own-threads.md)
+- [The checker blamed a cursor that a restore had ended](the-checker-blamed-a-cursor-that-a-restore-ended.md)
 - [The simulator counted a replaced disk for the quorum](the-checker-counted-a-replaced-disk.md)
 - [The list of layers failed once one home had 16 MiB of their names](the-list-of-layers-is-too-large.md)
 - [`anyHasFields` said no across a restore of disks](the-look-for-fields-missed-a-restore.md)
@@ -415,6 +426,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [The simulator blamed a query for going to a replica that was new](the-routing-check-missed-a-new-replica.md)
 - [The simulator took a right answer of `getAll` for stale](the-simulator-timed-many-gets-late.md)
 - [The start-up cache stopped commands without a word](the-start-up-cache-stopped-commands.md)
+- [The file of unsure items had rows that were older than the cluster's](the-unsure-file-had-rows-older-than-those-lent.md)
 - [A load in doubt refilled a layer after its own client had dropped it](threads-with-different-clocks.md)
 - [Items expire early after three machines of four were paused, though the fourth ran on](three-paused-machines-of-four-expire-early.md)
 - [Mapbox's decoder read a tile's large negative numbers as positive](tiles-turned-large-negatives-positive.md)
@@ -428,12 +440,14 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Unfinished frames filled a server's heap](unfinished-frames-filled-a-servers-heap.md)
 - [Without `--name`, a server refused its own folder at a new address](unnamed-server-refuses-own-folder.md)
 - [The file of unsure items had too little time to live](unsure-file-cuts-a-time-to-live.md)
+- [Past 10,000 names, unsure items were counted twice](unsure-items-were-counted-twice.md)
 - [`upgrade` counted a report that was made before it was asked for](upgrade-counts-a-stale-report.md)
 - [`upgrade` passed over an old server that had just joined](upgrade-passed-over-a-new-server.md)
 - [`upgrade` went on asking for a drain that had been done](upgrade-refuses-after-a-drain.md)
 - [`vouch` ended the doubt about a decayed end of the log](vouch-ends-a-doubt.md)
 - [A `drain` that was still waiting undid `drain --cancel`](waiting-drain-undoes-its-cancel.md)
 - [Without a control range, `status` showed a waiting server as up](waiting-server-shows-as-up.md)
+- [Writes behind a stranded change ended in doubt, long into an outage](writes-behind-a-stranded-change-ended-in-doubt.md)
 - [Writes before a salvage displaced the last row of an item](writes-displace-a-kept-row.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)
 - [A few writes were refused as a zone returned](writes-refused-as-a-zone-returns.md)
