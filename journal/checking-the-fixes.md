@@ -45,32 +45,66 @@ Six of 10,000 fresh seeds failed on a7183b2d, from 20270109000 on. All were trac
 | 20270112001 | [`recover` stopped](bugs/recover-stops-and-must-be-run-again.md) | Fixed |
 | 20270113213 | [A watch's first search outlasted the notes](bugs/a-watch-never-became-ready.md) | Fixed |
 | 20270114160, 20270114493 | [A lagging copy lent nothing](bugs/a-copy-one-entry-behind-lends-nothing.md) | Fixed in part |
-| 20270118903 | [A replaced disk was missed](bugs/a-lost-disk-was-missed-after-an-outage.md) | Open |
+| 20270118903 | [A replaced disk was missed](bugs/a-lost-disk-was-missed-after-an-outage.md) | Fixed later |
 
 Any change of code changes what a seed does, so only the first was run again with its fix. No tester has run the fixes for bad blocks, for fast or paused clocks in a recovery, for kept rows, hung reads, notes, receipts or Kafka, nor the mends of what the last four found.
 
 The first and the last have been mended since. The shutdowns now work out from the times of the stops which servers must heal, and `AnswersTest` has both cases again. Nobody else has checked that yet.
 
+## The third pass
+
+On 272da704, `meander check` with every fault held all seven promises, over 410,567 writes and 37 faults. Of 154 scripts of earlier bugs:
+
+- Three did not hold. One is in the fault model, and two losses of power need `vouch`.
+- One reads Kafka's old `drop` records. It holds when it is adapted.
+- Eight gave no verdict. Three need 0.4.0 beside 0.6.0, two meet settings or drops that are now refused, one is obsolete, one was too slow, and one lacked a spreadsheet program.
+- The one for a torn append gave 49 changes of 50 once, and not in some 23 further runs. It ignores `more`, which may be why.
+
+Three new models then tested 2ee31bec for an hour, and four more tried to break the fixes before and after it. The load was 25 to 100.
+
+| Part | Found | Held |
+|---|---|---|
+| The core | 1: writes in doubt where a refusal is promised | 453,732 saved writes, 112,191 unknown ones, 2,398 drops and 180,681 answers fitted one order under 461 faults. All 377 planted errors were caught. One run's verdict on snapshots was put down to the checker, and not repeated. |
+| Clients and connectors | 5, one a hung-up write that undid a later one. Three were holes in fixes, and one was caused by a fix. | Kafka under faults with 140,000 writes, and 119 variants of files |
+| The operator's tools | 3, one of them old rows in the file of unsure items | A loaded roll from 0.5.0 forward, back and forward with no failed call. Backups of 0.4.0 and 0.5.0, 15 restores and 8 interrupted recoveries were exact. |
+| The fixes of leases, drops and cold searches | 2, both writes in doubt | 52,000 reads with none stale, 1,323 drops with no write applied twice, and 4,094 cold nearest searches. Nothing shows that lease rule 9 ever fired. |
+| The fixes of recovery and barriers | 1: an old row on no list, which 0.5.0 has too | 15 recoveries, 4 barriers through a rolling restart, and 6 old disks |
+| The fixes of the gateway and Kafka | 2. One was caused by a fix, and is mended. [The woken worker](bugs/a-woken-kafka-worker-repeats-old-changes.md) stays open. | 40 half-closed pipes, six restarts of tasks, and an export in 64 MB |
+
+Other models read the changes to existing tests. Three are looser, each for a reason:
+
+- `HungUpCallersTest` no longer demands that a pipe is served if it waits 1.5 s, sends a last write and closes its sending side. Nothing tells that from a caller that has given up, so the pipe now gets errors.
+- `FileDiskTest` bounds a count that it used to fix, since a group now goes by its first batch. `DamageTest` covers most of the difference.
+- `meander check` expects a cursor to end once all disks are set back. A test shows that an ordinary loss excuses nothing.
+
+`ShortRunTest` now has a run in which helper threads apply entries and leaders sync before they send. Two counters prove that it reached both.
+
 ## What the fixes cost the main job
 
-This is not known yet. We ran three servers with 6 million items at 108,000 operations a second, by turns with 0.5.0. The host withheld about 40% of the processor time, so both builds were overloaded. No answer was wrong.
+We ran three servers with 6 million items at 108,000 operations a second on 32 idle cores, by turns with 0.5.0, three times each. No call failed and no answer was wrong.
 
-| Build | Server CPU for an operation | Failed calls |
-|---|---|---|
-| d38268ba | 117, 117 and 114 µs | 325,000, 356,000 and 419,000 |
-| 7befb089 | 138, 119 and 114 µs | 810,000, 342,000 and 302,000 |
+| Build | Server CPU, µs | Client CPU, µs | Query p99, ms | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| d38268ba | 125, 115, 116 | 61, 59, 63 | 2.9, 3.8, 2.4 | 14, 17, 12 | 151, 42, 32 |
+| 204efe2a | 120, 112, 108 | 62, 61, 62 | 2.9, 2.7, 2.1 | 15, 24, 23 | 42, 73, 65 |
+
+Processor time and queries are as they were. Writes took over half as long again in two runs of three, and we have not found which fix does that.
+An earlier try told nothing: its host withheld 40% of the processor time, and both builds were overloaded.
 
 ## Leads that nobody has followed
 
 - A paused survivor never came back after SIGCONT, once in about 35 rounds. Its log was not kept.
-- With `checkpoint.ms=60000`, a loss of power soon after a drain needed `vouch` in two runs of four, and in neither of two on 0.5.0. A checkpoint at each change of voters healed that in the simulator, but two other cases then failed, and it was left out untraced. The simulator has since [shown a cause](bugs/an-emptied-server-still-counts.md).
 - [Redialling at other moments](bugs/a-silent-node-broke-its-successors-link.md) failed one call at a zone's return, and hid a mutation.
-- `LineLimit` refused a busy item's adds during a drain on busy cores, in three runs of three. 0.5.0 saved all in one run.
-- From reading: the control range's leader never calls `ClusterTime.checked`. One leap of its time may make all items of its term late after a recovery.
-- From reading: `LeaseHolder.waiters` grows with each scan while a range has no lease. `HomeLeader.overtaken` may refuse drops after a mend has called off a change. A damaged log may pass for an old disk, so that moves are refused.
+- From reading: a damaged log may pass for an old disk, so that moves are refused.
 - From reading: `Backfill` skips the small layers while a dead server owes it anything.
 - Deep Redis pipelines met "range is behind with its writes" in three runs of five, and in none of three before the gateway's fixes.
 - Twelve servers with `memory.mb=3` were not healthy 120 s after their last fault. With `memory.mb=1`, half of the writes ended in doubt.
-- One put of 300 KB ended 438 of 1,000 watches as `overloaded`, with starved readers.
 - On a machine with a load of 110, `ShortRunTest` once had two probes that ended in doubt in an outage. That was before [its starvation](bugs/the-check-timed-its-own-threads.md) was ended.
 - Some branches for cluster version 2 are still in the client and the servers. The scenarios of old drops use them to make a folder of that version.
+- In seed 20270111131 at 29783465, a range was first in line to be loaded for 60 s, while other reads were always under way.
+- From reading: `BulkLoad.writeRest` keeps a load's first deadline, which its inserts may renew. `HomeWalk` does not size its pages by the heap.
+- A `recover` that is killed just after "Saving the items" can leave a file of unsure items that the last report does not name.
+- A disk with no byte free once stalled two ranges for 2 s each, 6 to 10 s after its syncs had stopped.
+- `import` reads ` 80`, a Unicode minus and `1,5E+03` as texts with no note, and a column `ttl_s (hours)` as seconds.
+- The first case of `SurgeScenarioTest` moves no replica, so its limit on the last move checks nothing.
+- One seed of the full-size simulated surge fails 127,000 writes, and 50,000 on 0.5.0. Another fails none on either.

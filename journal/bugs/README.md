@@ -321,7 +321,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server's metrics named layers and grants to a caller without a token](open-metrics-name-layers.md)
 - [An export published another export's unfinished file](overlapping-exports-publish-a-part.md)
 - [The start of an overload passed for a slow spell, and writes took up to 10 s](overload-passes-for-a-slow-spell.md)
-- [Five failures under overload had no test](overloads-in-the-simulator.md)
+- [Six failures under overload had no test](overloads-in-the-simulator.md)
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
 - [Searches answered from a cluster that was only partly restored](part-of-a-restore-passes-for-all.md)
