@@ -18,7 +18,10 @@ Once the range is congested, a write is refused unless it has twice as long left
 
 **Cost.** A field in a write request, from cluster version 4. A batch of over 1,024 writes from one server to one range takes a round trip more for each doubling. Its speed was not measured on real processes.
 
-**Left.** Single writes have no window, so the first seconds of an overload still keep them waiting for up to 6 s. `AdmissionTest.anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost` is expected to fail.
+**A new bug.** A model trying to break it saw that the early reply could come just before the window's hand-back, and so leave unlogged writes in doubt. The reply now comes second. The test is `SharedRequestScenarioTest.norDoesItThoseThatWaitUnloggedForTheSameGround`.
+
+**Left.** The window only estimates, so a few writes of a batch can still end in doubt. With a deadline 0.2 s earlier, the storm left 118.
+Single writes have no window, so the first seconds of an overload still keep them waiting for up to 6 s. `AdmissionTest.anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost` is expected to fail.
 That shows in `GoodputScenarioTest` too, by chance: with six servers and seeds 1 to 8, one had a p99 of 5 s before this change. A few more bytes in each reply gave seed 1 one of 3 s.
 
 **Test.** `StormScenarioTest`, whose count of writes in doubt was an expected failure, and `WindowTest`.

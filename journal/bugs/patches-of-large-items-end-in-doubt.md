@@ -1,4 +1,4 @@
-# A small batch of patches of large items ends in doubt (partly fixed)
+# A small batch of patches of large items ends in doubt (open)
 
 **Found by** a model testing heavy load. [Patches that move such items](moving-patches-exhaust-the-heap.md) end in the same way.
 
@@ -19,7 +19,7 @@ and refused them in its last 4 s.
 It was not kept. By reading, a request is answered only with its slowest patch, so one that takes over 4 s leaves all the others in doubt, and no later refusal clears that. Refusals would have to be reported ahead of the reply, as saved writes are.
 A patch that sets no field also escapes the window, since nothing asks the ground about its item.
 
-**The second attempt** was kept. Such patches wait in the home, unlogged, for room in a window of bytes that grows with what the ground finishes (`LargePatches`, `Window`). One that would not finish in time is refused.
+**The second attempt** was built and taken out again. Such patches waited in the home, unlogged, for room in a window of bytes that grew with what the ground finished. One that would not finish in time was refused.
 A request is now answered before its client's 4 s are up, with only its unfinished writes in doubt (`WriteReplies`). With the window alone, up to 125 of 300 patches still ended in doubt, for want of that.
 At first a range that was down held the whole window, which `ForwardingScenarioTest` caught.
 
@@ -32,9 +32,7 @@ At first a range that was down held the whole window, which `ForwardingScenarioT
 
 On real processes as above, on a busy machine, three batches in a row left 0, 2,250 and 44 of their 3,000 patches in doubt. The 2,250 were not traced. Their last answer was a refusal for load, which cannot end an earlier doubt.
 
-**Cost.** A hint in a ground range's replies, if its items are large. A burst of such patches takes a few more round trips, and single ones that wait for over about 3 s are refused.
+**Why it went.** A model trying to break it sent batches of 100 KB patches to servers near their capacity. The build before had saved all 2,000. This one refused 419 and left 484 in doubt.
+By reading, the window judged by the request's 3.7 s, though the caller had ten. And its hand-back came just after the early reply, which had called the waiting writes unfinished. The hand-back now comes first, for the window of batches, which stays. So does the early reply.
 
-**Left.** With checkpoints of over half a second, a write's entries each wait for one. The window takes such pauses for a failure's stall, and so does not learn how slow the ground is.
-A home also does not know the items' size until their range has answered it once, and a mean hides a few large items among many small ones.
-
-**Test.** `LargePatchesScenarioTest.fewPatchesOfLargeItemsEndInDoubt`, and `SharedRequestScenarioTest.aWriteThatIsStuckLeavesNoOtherOfItsBatchInDoubt`. `patchesOfLargeItemsAreSavedOrRefused` is expected to fail. Slow checkpoints stand in for the bytes.
+**Test.** `SharedRequestScenarioTest` covers the early reply. In `LargePatchesScenarioTest`, `patchesOfLargeItemsAreSavedOrRefused` is expected to fail. Slow checkpoints stand in for the bytes.

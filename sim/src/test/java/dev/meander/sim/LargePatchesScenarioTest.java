@@ -2,7 +2,6 @@ package dev.meander.sim;
 
 import static dev.meander.sim.DropScenarios.withoutPlanner;
 import static dev.meander.sim.Stage.bike;
-import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,26 +24,17 @@ class LargePatchesScenarioTest {
 
     @Test
     void patchesOfSmallItemsAreSaved() {
-        assertThat(errorsOfPatches(100, 1000)).containsOnly("null");
+        assertThat(errorsOfPatches(100)).containsOnly("null");
     }
 
-    @Test
-    void fewPatchesOfLargeItemsEndInDoubt() {
-        List<String> errors = errorsOfPatches(300_000, 300);
-
-        assertThat(errors).filteredOn("null"::equals).hasSizeGreaterThan(ITEMS / 4);
-        assertThat(errors).filteredOn(error -> error.contains("may or may not")).hasSizeLessThan(ITEMS / 10);
-    }
-
-    /** Once the memory for changed rows is full, each of a write's three entries waits for a checkpoint. */
     @Test
     void patchesOfLargeItemsAreSavedOrRefused() {
-        List<String> errors = errorsOfPatches(300_000, 1000);
+        List<String> errors = errorsOfPatches(300_000);
         KnownIssue.shows(
                 "may or may not happen", () -> assertThat(errors).noneMatch(error -> error.contains("may or may not")));
     }
 
-    private static List<String> errorsOfPatches(int valueBytes, int checkpointMillis) {
+    private static List<String> errorsOfPatches(int valueBytes) {
         Stage stage = new Stage(1, 3, new Settings(Map.of("range.max-items", "7"), new Heap(64 << 20)));
         for (int i = 0; i < ITEMS; i++) {
             assertThat(stage.client
@@ -55,7 +45,7 @@ class LargePatchesScenarioTest {
         stage.rest();
         stage.world.runFor(30 * SECONDS);
         withoutPlanner(stage);
-        stage.cluster.machines.forEach(machine -> machine.drive.checkpointNanos = checkpointMillis * MILLIS);
+        stage.cluster.machines.forEach(machine -> machine.drive.checkpointNanos = SECONDS);
         Details field = new Details(new Details.Patch(true, false), Map.of("s", Optional.of("red")), 0, List.of());
         List<String> errors = new ArrayList<>();
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,24 @@ import org.junit.jupiter.api.Test;
 class SharedRequestScenarioTest {
     @Test
     void aWriteThatIsStuckLeavesNoOtherOfItsBatchInDoubt() {
+        List<Outcome> outcomes = batchWithStuckGround(30, number -> number == 0);
+
+        assertThat(outcomes.getFirst().error()).hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(outcomes.subList(1, 30)).allMatch(Outcome::saved);
+    }
+
+    /** Each of the three servers logs 1,024 of them. */
+    @Test
+    void norDoesItThoseThatWaitUnloggedForTheSameGround() {
+        List<Outcome> outcomes = batchWithStuckGround(6000, number -> number % 10 != 0);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.saved() && outcome.error().code() == ErrorCode.OUTCOME_UNKNOWN)
+                        .count())
+                .isBetween(1L, 3 * 1024L);
+    }
+
+    private static List<Outcome> batchWithStuckGround(int writes, IntPredicate isFar) {
         Stage stage = new Stage(1, 6, Map.of());
         Point far = new Point(1, 2);
         stage.split(new Key(2L << Key.FACE_SHIFT, 0));
@@ -40,14 +59,12 @@ class SharedRequestScenarioTest {
 
         List<Outcome> outcomes = new ArrayList<>();
         hasty.write(
-                IntStream.range(0, 30)
-                        .mapToObj(number -> Edit.put(bike(number), number == 0 ? far : stage.town.place()))
+                IntStream.range(0, writes)
+                        .mapToObj(number -> Edit.put(bike(number), isFar.test(number) ? far : stage.town.place()))
                         .toList(),
                 outcomes::addAll);
         stage.cluster.await("the outcomes", 5, () -> !outcomes.isEmpty());
-
-        assertThat(outcomes.getFirst().error()).hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
-        assertThat(outcomes.subList(1, 30)).allMatch(Outcome::saved);
+        return outcomes;
     }
 
     @Test

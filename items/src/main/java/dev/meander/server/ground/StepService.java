@@ -48,9 +48,6 @@ public final class StepService {
 
     private static final long LEADER_POLL_NANOS = 4_000_000;
 
-    /** A whole batch of patches of smaller items is soon stored. */
-    private static final int LARGE_ITEM_BYTES = 8 << 10;
-
     /** The calls that will share an entry. */
     private static final class Gathering {
         final List<StepCall> calls = new ArrayList<>(4);
@@ -214,9 +211,6 @@ public final class StepService {
         all.setAllWritable(allWritableNanos != 0)
                 .setNotesFull(replicas.postRestartRetention.chargedBytes(replica.changingState()) > mostNoteBytes);
         all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
-        long itemBytes = replica.changingState().bytes()
-                / Math.max(1, replica.changingState().items());
-        all.setLargeItemBytes(itemBytes < LARGE_ITEM_BYTES ? 0 : (int) itemBytes);
         StepCall.answer(calls, all.build(), (request, reply) -> addHints(request, replica, reply));
     }
 

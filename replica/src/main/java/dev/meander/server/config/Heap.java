@@ -36,11 +36,6 @@ public record Heap(long bytes) {
         return share(64 << 20, 32);
     }
 
-    /** Large items whose patches the homes here log at once, before the ground has shown its pace. */
-    public long patchedItems() {
-        return share(4 << 20, 128);
-    }
-
     /** Entries that the leaders here have proposed, until they are complete. */
     public long proposals() {
         return share(256 << 20, 16);

@@ -26,7 +26,6 @@ public final class Window {
         private final long deadlineNanos;
         private final Consumer<@Nullable Failure> verdict;
         private @Nullable Window holder;
-        private long weight;
 
         /** When it began to wait, and later when it got its room. */
         private long sinceNanos;
@@ -37,18 +36,6 @@ public final class Window {
         public Turn(long deadlineNanos, Consumer<@Nullable Failure> verdict) {
             this.deadlineNanos = deadlineNanos;
             this.verdict = verdict;
-        }
-
-        public boolean hasEnded() {
-            return ended;
-        }
-
-        /** From now on it takes no room. */
-        public void lighten() {
-            if (!ended && holder != null) {
-                holder.held -= weight;
-            }
-            weight = 0;
         }
 
         /** Says whether the ground has done its work. */
@@ -92,9 +79,8 @@ public final class Window {
     }
 
     /** The verdict comes at once if there is room. */
-    public void enter(Turn turn, long weight) {
+    public void enter(Turn turn) {
         long now = clock.getAsLong();
-        turn.weight = weight;
         turn.sinceNanos = now;
         if (isTooLate(turn, now)) {
             turn.verdict.accept(overloaded.get());
@@ -145,17 +131,17 @@ public final class Window {
     }
 
     private void grant(Turn turn, long now) {
-        held += turn.weight;
+        held++;
         turn.holder = this;
         turn.sinceNanos = now;
         turn.verdict.accept(null);
     }
 
     private void release(Turn turn, boolean finished) {
-        held -= turn.weight;
+        held--;
         if (finished) {
             long now = clock.getAsLong();
-            earned = earned(now) + turn.weight;
+            earned = earned(now) + 1;
             movingNanos = now - finishedNanos > Admission.STANDSTILL_NANOS ? now : movingNanos;
             slowestNanos = Math.max(slowestNanos(now), now - Math.max(turn.sinceNanos, movingNanos));
             finishedNanos = now;

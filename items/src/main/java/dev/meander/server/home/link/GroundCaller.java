@@ -52,9 +52,6 @@ public final class GroundCaller {
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
 
-    /** Short, since the first of them are quick only until the ground's memory for changed rows is full. */
-    private static final long LARGE_PATCH_WINDOW_NANOS = 250_000_000L;
-
     public interface Sender {
         /** A step that nobody waits for is dropped. */
         boolean isWaiting();
@@ -70,7 +67,6 @@ public final class GroundCaller {
     public final WriteBudget room;
     final Forwarding forwarding;
     final CrowdRoutes crowds;
-    public final LargePatches largePatches;
     private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
@@ -89,8 +85,6 @@ public final class GroundCaller {
         this.forwarding =
                 new Forwarding(services.map(), services.settings().heap().forwardedItems(), this::route, this::isDown);
         this.crowds = new CrowdRoutes(services, replicas);
-        this.largePatches = new LargePatches(
-                newWindow(services.settings().heap().patchedItems(), LARGE_PATCH_WINDOW_NANOS), this::isOwnerDown);
     }
 
     Window newWindow(long least, long memoryNanos) {
@@ -109,12 +103,6 @@ public final class GroundCaller {
     public @Nullable Window windowOf(Key key) {
         GroundTarget target = target(key);
         return target == null ? null : target.window;
-    }
-
-    /** The size of the key's items, as far as that is known, or 0 if they are small. */
-    public int largeItemBytes(Key key) {
-        GroundTarget target = existingTarget(services.map().route(key));
-        return target == null ? 0 : target.largeItemBytes();
     }
 
     /** Takes a request that is for this server's ground, or that it is to pass on. */
@@ -187,11 +175,6 @@ public final class GroundCaller {
         return route == null ? null : targets.get(route.id());
     }
 
-    private boolean isOwnerDown(Key key) {
-        ClusterMap.Route route = services.map().route(key);
-        return route != null && isDown(route.id());
-    }
-
     private boolean isDown(long range) {
         GroundTarget target = targets.get(range);
         return target != null && target.isDown();
@@ -227,7 +210,6 @@ public final class GroundCaller {
     public void tick(long nowNanos) {
         forwarding.tick();
         crowds.tick(nowNanos);
-        largePatches.tick();
         targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
         links.values().removeIf(link -> link.isForgotten(nowNanos));

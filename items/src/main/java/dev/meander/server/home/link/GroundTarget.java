@@ -75,7 +75,6 @@ final class GroundTarget implements GroundLink.Waiter {
     private boolean due;
     private boolean probing;
     private boolean notesFull;
-    private int largeItemBytes;
     /** A combined call has come to nothing, so calls go straight to the leader until it answers one. */
     private boolean direct;
     /** The steps that wait have been gathered for as long as a crowd's must be. */
@@ -143,11 +142,6 @@ final class GroundTarget implements GroundLink.Waiter {
     /** As of the range's last reply. */
     boolean hasTooManyNotes() {
         return notesFull;
-    }
-
-    /** Likewise, the mean size of its items, or 0 if they are small. */
-    int largeItemBytes() {
-        return largeItemBytes;
     }
 
     void add(Step step) {
@@ -349,7 +343,6 @@ final class GroundTarget implements GroundLink.Waiter {
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
         notesFull = reply.getNotesFull();
-        largeItemBytes = reply.getLargeItemBytes();
         direct &= call.combined;
         caller.crowds.asked(hint.getRange(), 1000L * reply.getRestMicros(), now);
         reply.getHintsList().forEach(services.map()::learn);
@@ -393,7 +386,6 @@ final class GroundTarget implements GroundLink.Waiter {
         answeredNanos = services.loop().nanos();
         reply.getStepReply().getHintsList().forEach(services.map()::learn);
         notesFull = reply.getStepReply().getNotesFull();
-        largeItemBytes = reply.getStepReply().getLargeItemBytes();
         lead(asked);
         survey();
         for (Probe probe : waiting) {

@@ -34,7 +34,6 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,10 +78,8 @@ final class ItemWrite implements GroundCaller.Sender {
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
 
-    /** Its part of its ground's {@link Window}, and of that for large items. */
+    /** Its part of its ground's {@link Window}. */
     private Window.@Nullable Turn turn;
-
-    private Window.@Nullable Turn patchTurn;
 
     /** How many such requests have been handed back. Their verdicts still come. */
     private int handedBack;
@@ -222,23 +219,7 @@ final class ItemWrite implements GroundCaller.Sender {
                         : Wire.failure(Failure.Code.CONFLICT, String.valueOf(e.getMessage()));
             }
         }
-        int bytes = unmet || !row.exists() || !write().getPatch().getKeepValue()
-                ? 0
-                : home.ground.largeItemBytes(name.groundKey(row.cell()));
-        if (bytes == 0) {
-            home.log.add(this);
-        } else {
-            patchTurn = newTurn(() -> home.log.add(this));
-            home.ground.largePatches.enter(
-                    patchTurn,
-                    bytes,
-                    List.of(name.groundKey(row.cell()), name.groundKey(cell == HomeRow.NOWHERE ? row.cell() : cell)));
-        }
-    }
-
-    private Window.Turn newTurn(Runnable next) {
-        checking = request;
-        return new Window.Turn(terms().deadlineNanos(), refusal -> goOn(refusal, next));
+        home.log.add(this);
     }
 
     private void goOn(@Nullable Failure refusal, Runnable next) {
@@ -252,14 +233,10 @@ final class ItemWrite implements GroundCaller.Sender {
         }
     }
 
-    private void endTurns(boolean finished) {
+    private void endTurn(boolean finished) {
         if (turn != null) {
             turn.end(finished);
             turn = null;
-        }
-        if (patchTurn != null) {
-            patchTurn.end(finished);
-            patchTurn = null;
         }
     }
 
@@ -285,8 +262,9 @@ final class ItemWrite implements GroundCaller.Sender {
         if (window == null) {
             inspect(row.cell());
         } else {
-            turn = newTurn(() -> inspect(row.cell()));
-            window.enter(turn, 1);
+            checking = request;
+            turn = new Window.Turn(terms().deadlineNanos(), refusal -> goOn(refusal, () -> inspect(row.cell())));
+            window.enter(turn);
         }
     }
 
@@ -394,7 +372,7 @@ final class ItemWrite implements GroundCaller.Sender {
     @Override
     public void stepped(StepReply.Result result, long floor) {
         Pending current = requireNonNull(pending);
-        endTurns(true);
+        endTurn(true);
         switch (result) {
             case ARRIVED -> {
                 current.arrived = true;
@@ -492,7 +470,7 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private void answer(WriteResult result) {
-        endTurns(false);
+        endTurn(false);
         home.receipts.release(reserved);
         reserved = Growth.NONE;
         Request answered = request;

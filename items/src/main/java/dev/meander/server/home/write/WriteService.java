@@ -156,7 +156,8 @@ public final class WriteService {
         room.setPendingBytes(pendingBytes);
         room.setReceiptBytes(receiptBytes);
         ground.tick(nowNanos);
-        replies.tick(nowNanos);
+        // After the refusals of the writes that only wait, which would otherwise count as in doubt.
+        replicas.beforeFlush(() -> replies.tick(nowNanos));
     }
 
     /** Has a home log the changes that are done, without waiting for writes that they could ride with. */

@@ -66,7 +66,7 @@ class WindowTest {
     void aTurnThatHasEndedGetsNoVerdictAndHoldsNoRoom() {
         offer(LEAST);
         Window.Turn turn = new Window.Turn(Long.MAX_VALUE, _ -> refusals.add(Code.UNKNOWN));
-        window.enter(turn, 1);
+        window.enter(turn);
         turn.end(false);
         finish(LEAST, 1);
 
@@ -84,7 +84,7 @@ class WindowTest {
                     refusals.add(refusal.getCode());
                 }
             });
-            window.enter(turn[0], 1);
+            window.enter(turn[0]);
         }
     }
 
