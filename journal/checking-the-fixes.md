@@ -60,7 +60,7 @@ On 272da704, `meander check` with every fault held all seven promises, over 410,
 - Eight gave no verdict. Three need 0.4.0 beside 0.6.0, two meet settings or drops that are now refused, one is obsolete, one was too slow, and one lacked a spreadsheet program.
 - The one for a torn append gave 49 changes of 50 once, and not in some 23 further runs. It ignores `more`, which may be why.
 
-Three new models then tested 2ee31bec for an hour, and four more tried to break the fixes before and after it. The load was 25 to 100.
+Three new models then tested 2ee31bec for an hour, and four more tried to break the fixes before and after it. The load was up to 100.
 
 | Part | Found | Held |
 |---|---|---|
@@ -70,6 +70,9 @@ Three new models then tested 2ee31bec for an hour, and four more tried to break 
 | The fixes of leases, drops and cold searches | 2, both writes in doubt | 52,000 reads with none stale, 1,323 drops with no write applied twice, and 4,094 cold nearest searches. Nothing shows that lease rule 9 ever fired. |
 | The fixes of recovery and barriers | 1: an old row on no list, which 0.5.0 has too | 15 recoveries, 4 barriers through a rolling restart, and 6 old disks |
 | The fixes of the gateway and Kafka | 2. One was caused by a fix, and is mended. [The woken worker](bugs/a-woken-kafka-worker-repeats-old-changes.md) stays open. | 40 half-closed pipes, six restarts of tasks, and an export in 64 MB |
+| The fixes of the write path | 1, caused by [the pacing of large patches](bugs/patches-of-large-items-end-in-doubt.md), which was undone | 1.4 million writes in batches with none refused, through kills and a roll from 0.5.0. Of 22,427 writes under faults, no refused one took effect. |
+
+Of 1,200 fresh seeds and those of CI, two failed, for [one cause](bugs/a-leaving-leader-offered-its-lead-to-one-voter-for-good.md). With its fix, 4,000 more passed on 85d8bc88.
 
 Other models read the changes to existing tests. Three are looser, each for a reason:
 
@@ -101,10 +104,12 @@ An earlier try told nothing: its host withheld 40% of the processor time, and bo
 - Twelve servers with `memory.mb=3` were not healthy 120 s after their last fault. With `memory.mb=1`, half of the writes ended in doubt.
 - On a machine with a load of 110, `ShortRunTest` once had two probes that ended in doubt in an outage. That was before [its starvation](bugs/the-check-timed-its-own-threads.md) was ended.
 - Some branches for cluster version 2 are still in the client and the servers. The scenarios of old drops use them to make a folder of that version.
-- In seed 20270111131 at 29783465, a range was first in line to be loaded for 60 s, while other reads were always under way.
+- In seed 20270111131 at 29783465, a range was first in line to be loaded for 60 s, while other reads were always under way. By reading, `Residency.loadWhole` puts each newcomer first, and a range that does not fit waits until no other is being loaded.
 - From reading: `BulkLoad.writeRest` keeps a load's first deadline, which its inserts may renew. `HomeWalk` does not size its pages by the heap.
 - A `recover` that is killed just after "Saving the items" can leave a file of unsure items that the last report does not name.
 - A disk with no byte free once stalled two ranges for 2 s each, 6 to 10 s after its syncs had stopped.
 - `import` reads ` 80`, a Unicode minus and `1,5E+03` as texts with no note, and a column `ttl_s (hours)` as seconds.
+- `GoodputScenarioTest` with six servers fails with one of seeds 1 to 8. It and `StormScenarioTest` may tip with any change of timing.
+- One run of large patches found 1,500 items missing. Its loader ignored failures and began before the servers ran. With a loader that checks, none was missing.
 - The first case of `SurgeScenarioTest` moves no replica, so its limit on the last move checks nothing.
 - One seed of the full-size simulated surge fails 127,000 writes, and 50,000 on 0.5.0. Another fails none on either.

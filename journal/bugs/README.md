@@ -325,7 +325,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A `recover` that another had overtaken brought dropped items back](overtaken-recover-brings-items-back.md)
 - [A page that was its whole range was evicted before the search that had waited for it](page-evicted-before-its-search.md)
 - [Searches answered from a cluster that was only partly restored](part-of-a-restore-passes-for-all.md)
-- [A small batch of patches of large items ends in doubt (partly fixed)](patches-of-large-items-end-in-doubt.md)
+- [A small batch of patches of large items ends in doubt (open)](patches-of-large-items-end-in-doubt.md)
 - [Moving patches between sound ranges waited for other ranges that were down](patches-wait-for-other-ranges.md)
 - [A paused gateway runs an abandoned `DEL` after its repeat has succeeded](paused-gateway-runs-an-abandoned-drop.md)
 - [A pending change kept its whole request in memory](pending-changes-kept-their-requests.md)
