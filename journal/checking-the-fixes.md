@@ -80,6 +80,8 @@ Other models read the changes to existing tests. Three are looser, each for a re
 - `FileDiskTest` bounds a count that it used to fix, since a group now goes by its first batch. `DamageTest` covers most of the difference.
 - `meander check` expects a cursor to end once all disks are set back. A test shows that an ordinary loss excuses nothing.
 
+`ScaleTest` no longer [blames a restart for what moves have done](bugs/a-test-blamed-a-restart-for-moves.md).
+
 `ShortRunTest` now has a run in which helper threads apply entries and leaders sync before they send. Two counters prove that it reached both.
 
 ## What the fixes cost the main job
@@ -92,7 +94,15 @@ We ran three servers with 6 million items at 108,000 operations a second on 32 i
 | 204efe2a | 120, 112, 108 | 62, 61, 62 | 2.9, 2.7, 2.1 | 15, 24, 23 | 42, 73, 65 |
 
 Processor time and queries are as they were. Writes took over half as long again in two runs of three, and we have not found which fix does that.
-An earlier try told nothing: its host withheld 40% of the processor time, and both builds were overloaded.
+
+With 24 servers at 950 operations a second each (`thin`), 8ace0e95 and 0.5.0 are alike, and no call failed:
+
+| Build | Server CPU, µs | Client CPU, µs | Query p99, ms | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| d38268ba | 634, 621, 612 | 144, 142, 142 | 3.1, 2.2, 2.3 | 9.6, 8.6, 8.8 | 26, 21, 24 |
+| 8ace0e95 | 625, 628, 630 | 140, 139, 141 | 2.6, 2.5, 2.7 | 8.3, 8.6, 9.1 | 24, 24, 24 |
+
+An earlier try of the first load told nothing: its host withheld 40% of the processor time, and both builds were overloaded.
 
 ## Leads that nobody has followed
 

@@ -138,6 +138,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A watch that was stopped in its listing left ghosts](a-stopped-watch-left-ghosts.md)
 - [A gateway that stopped ended a part of an answer with a clean close](a-stopping-gateway-ends-a-part-cleanly.md)
 - [A stream skipped a page on which its reader had timed out](a-stream-skipped-a-late-page.md)
+- [A test blamed a restart for what moves had done](a-test-blamed-a-restart-for-moves.md)
 - [A torn append spoilt earlier history](a-torn-append-spoilt-earlier-history.md)
 - [A torn log made a returning server wait for `vouch`](a-torn-log-erased-partings.md)
 - [An id whose UUID began within its block's prefix could not be stored](a-uuid-in-a-prefix.md)
