@@ -9,9 +9,11 @@
 **Cause.** The test counted every server that changed its witness token while one restarted. A trace showed the nine peers and the server itself, and two strangers. One of those changed its token before the server had started again, and neither was greeted.
 A server also changes its token when it first meets one with which it shares a range (`Peers`), as after a move. The more servers, the likelier one is in those seconds. We did not trace those two moves themselves.
 
-**Fix.** The test counts the servers that were sent anything by the restarted one, since only its own batches show its start. The seed, the workload and the 20% are as they were.
-So that no disturbance by hearsay can hide, at most one server in a hundred may change its token without having been reached.
+**An attempt that was taken back.** We counted only the servers that the restarted one had reached, and allowed one in a hundred others. Another model read that, and found it looser: four strangers beside nine peers could pass unseen.
+It proposed to let the moves end first.
 
-**Cost.** Up to four such servers among 400 no longer count towards the 20%. Among 24, none is allowed.
+**Fix.** The restarts wait until no token has changed for three seconds. The seed, the workload, the count and the 20% are as they were. The same two servers, with the same peers, then disturbed no stranger.
+
+**Cost.** A few more simulated seconds.
 
 **Test.** `ScaleTest.nothingCostsAFifthMoreAmong400ServersThanAmong24`.

@@ -2,9 +2,9 @@ package dev.meander.sim;
 
 import static dev.meander.sim.world.World.SECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
 import dev.meander.client.ErrorCode;
 import dev.meander.geo.Key;
 import dev.meander.server.rollback.DiskPeers;
@@ -135,6 +135,7 @@ class ScaleTest {
             assertThat(load.takeFailures()).isEmpty();
 
             load.run(0, 0);
+            awaitSteadyTokens();
             List<Machine> control = cluster.holders(cluster.rangeOf(Key.CONTROL));
             cluster.machines.reversed().stream()
                     .filter(machine -> !control.contains(machine))
@@ -174,18 +175,25 @@ class ScaleTest {
             costs.put("bytes of " + call, (double) (loaded.bytes - idle.bytes) / calls);
         }
 
-        /**
-         * A server is disturbed if it is asked about the disk, or changes its witness token. One that hears nothing from the
-         * restarted server can change it too, when a move gives it a new peer. Those are held to a limit of their own.
-         */
+        /** A server also changes its witness token when a move gives it a new peer, and the load has set off moves. */
+        private void awaitSteadyTokens() {
+            Map<Computer, Long> tokens = new HashMap<>();
+            long[] changedNanos = {cluster.world.now()};
+            Runnable stop = cluster.network.tap((from, _, message) -> {
+                long token = message.getPeer().getStartsMet();
+                if (message.hasPeer() && requireNonNullElse(tokens.put(from, token), token) != token) {
+                    changedNanos[0] = cluster.world.now();
+                }
+            });
+            cluster.await("the moves to end", 60, () -> cluster.world.now() - changedNanos[0] > 3 * SECONDS);
+            stop.run();
+        }
+
+        /** A server is disturbed if it is asked about the disk, or changes its witness token. */
         private void restart(Machine machine) {
             Map<Computer, Long> tokens = new HashMap<>();
             Set<Computer> disturbed = new HashSet<>();
-            Set<Computer> reached = new HashSet<>(Set.of(machine.computer));
             Runnable stop = cluster.network.tap((from, to, message) -> {
-                if (from == machine.computer) {
-                    reached.add(to);
-                }
                 long token = message.getPeer().getStartsMet();
                 if (message.hasPeer() && tokens.computeIfAbsent(from, _ -> token) != token) {
                     disturbed.add(from);
@@ -200,8 +208,6 @@ class ScaleTest {
             cluster.await("it to catch up", 30, () -> machine.host().hasCaughtUp());
             cluster.world.runFor(SECONDS);
             stop.run();
-            assertThat(Sets.difference(disturbed, reached)).hasSizeLessThanOrEqualTo(servers / 100);
-            disturbed.retainAll(reached);
             // Scaled to the mean server, since the few that are restarted may have more peers or fewer.
             double meanPeers =
                     cluster.machines.stream().mapToInt(Costs::peers).average().orElseThrow();
