@@ -3,12 +3,12 @@ package dev.meander.protocol;
 /** The two things that are versioned apart, and what this build has of each. docs/upgrades.md says how they change. */
 public enum Protocol {
     /** What clients and gateways ask of servers. Each link agrees on its own version. */
-    CLIENT("the client protocol", new Versions(3, 4)),
+    CLIENT("the client protocol", new Versions(4, 5)),
     /** What servers tell each other, log and save. A cluster uses one version at a time, its <em>cluster version</em>. */
-    SERVERS("the servers' protocol", new Versions(3, 4));
+    SERVERS("the servers' protocol", new Versions(4, 5));
 
     /** This build's name, for people. Nothing is decided by it. */
-    public static final String RELEASE = "0.6.0";
+    public static final String RELEASE = "0.7.0";
 
     /**
      * The version, of both protocols, that release 0.5.0 adds. Code that runs only below it serves a cluster that is still
@@ -21,6 +21,12 @@ public enum Protocol {
      * being upgraded from 0.5.0, and is deleted when this becomes the oldest version.
      */
     public static final int SINCE_0_6 = 4;
+
+    /**
+     * The version, of both protocols, that release 0.7.0 adds. Code that runs only below it serves a cluster that is still
+     * being upgraded from 0.6.0, and is deleted when this becomes the oldest version.
+     */
+    public static final int SINCE_0_7 = 5;
 
     public final String label;
 
