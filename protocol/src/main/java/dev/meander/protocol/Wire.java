@@ -26,6 +26,15 @@ public final class Wire {
     /** The cause of a write's return, once its request's patience has run out. */
     public static final String GROUND_SILENT = "ground_silent";
 
+    /** That of a whole request which a server has had no time for. */
+    public static final String SERVER_BUSY = "server_busy";
+
+    /** That of a whole request whose {@code timeout_ms} passed before its turn. */
+    public static final String PAST_DEADLINE = "past_deadline";
+
+    /** That of a request whose grant has used what it is allowed. No other server would take it. */
+    public static final String GRANT_LIMIT = "grant_limit";
+
     private Wire() {}
 
     public static Key key(WireKey key) {
