@@ -5,6 +5,7 @@ import static dev.meander.index.RowSets.first;
 import dev.meander.protocol.Packer;
 import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
+import dev.meander.protocol.Uuids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

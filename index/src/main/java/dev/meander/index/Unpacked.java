@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.meander.protocol.Packer;
 import dev.meander.protocol.Rows;
+import dev.meander.protocol.Uuids;
 
 /** Rows on their way from one packing to another: their cells, and their stored form without the values. */
 final class Unpacked {

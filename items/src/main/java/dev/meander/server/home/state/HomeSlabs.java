@@ -1,6 +1,6 @@
 package dev.meander.server.home.state;
 
-import dev.meander.index.Uuids;
+import dev.meander.protocol.Uuids;
 import dev.meander.protocol.ItemName;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,4 +1,4 @@
-package dev.meander.index;
+package dev.meander.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
