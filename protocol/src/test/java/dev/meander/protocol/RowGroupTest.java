@@ -19,7 +19,10 @@ import org.junit.jupiter.api.Test;
 
 class RowGroupTest {
     /** What release 0.6.0 made of {@link #RELEASED_ROWS}. */
-    private static final String RELEASED_PACK = "AycABAAAAAE0MzMzM5NHQGdmZmZmZibAwwGYKBdlBgCX/wQABgwOD2Jpa2WZmZmZmXmZmZmZmZk+fm5mZmZmZoZmZmZmZmbBgZGZ" + "mZmZmXmZmZmZmZk/fm83MGI5ZTRhMWMtNTJmNy00ZDNlLTlhNjAtN2MxZDJlM2Y0YTViODEDAAAAAAAAAAEAAAAkl7vrBgAGABEA" + "BGZyZWUBAW4EAAAAAAAABEA=";
+    private static final String RELEASED_PACK =
+            "AycABAAAAAE0MzMzM5NHQGdmZmZmZibAwwGYKBdlBgCX/wQABgwOD2Jpa2WZmZmZmXmZmZmZmZk+fm5mZmZmZoZmZmZmZmbBgZGZ"
+                    + "mZmZmXmZmZmZmZk/fm83MGI5ZTRhMWMtNTJmNy00ZDNlLTlhNjAtN2MxZDJlM2Y0YTViODEDAAAAAAAAAAEAAAAkl7vrBgAGABEA"
+                    + "BGZyZWUBAW4EAAAAAAAABEA=";
 
     private static final List<byte[]> RELEASED_ROWS = List.of(
             row("bike7", 48.1, -11.5, 1_800_000_000_000_001L, 3, Map.of("free", true)),
@@ -99,8 +102,8 @@ class RowGroupTest {
     private static Map<String, Object> largestFields() {
         Map<String, Object> fields = new HashMap<>();
         IntStream.range(10, 10 + Attributes.MAX_FIELDS)
-                .forEach(i ->
-                        fields.put("n".repeat(Attributes.MAX_NAME_BYTES - 2) + i, "t".repeat(Attributes.MAX_TEXT_BYTES)));
+                .forEach(i -> fields.put(
+                        "n".repeat(Attributes.MAX_NAME_BYTES - 2) + i, "t".repeat(Attributes.MAX_TEXT_BYTES)));
         return fields;
     }
 

@@ -1,7 +1,7 @@
 package dev.meander.server.home.state;
 
-import dev.meander.protocol.Uuids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Uuids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
