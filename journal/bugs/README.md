@@ -424,6 +424,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`anyHasFields` said no across a restore of disks](the-look-for-fields-missed-a-restore.md)
 - [The live map could not draw a layer named `..`](the-map-drew-no-layer-named-by-dots.md)
 - [The live map showed deleted items as current](the-map-showed-the-past-as-current.md)
+- [The live map showed too few items, or old ones, as current](the-map-showed-too-few-or-old-items.md)
 - [The simulator blamed a query for going to a replica that was new](the-routing-check-missed-a-new-replica.md)
 - [The simulator took a right answer of `getAll` for stale](the-simulator-timed-many-gets-late.md)
 - [The start-up cache stopped commands without a word](the-start-up-cache-stopped-commands.md)

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -233,6 +234,98 @@ class LiveMapTest {
                 "the view has moved",
                 () -> browser.findElements(By.cssSelector("path.item")).isEmpty());
         assertThat(tilesShowItems()).isFalse();
+        browser.get("about:blank");
+    }
+
+    @Test
+    void itemsFillTheRoomThatTheSearchCardGivesBack(Rig rig) {
+        for (int i = -100; i <= 100; i++) {
+            rig.client.put("column", "i" + i, 15 + i * 0.002, 100, new byte[0]);
+        }
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#15,100,12");
+        Dimension wide = browser.manage().window().getSize();
+        try {
+            browser.findElement(By.id("shown")).sendKeys("column\n");
+            browser.findElement(By.id("place")).sendKeys("15, 100\n");
+            Rig.await("the answer is shown", () -> text("#results").contains("column/i0"));
+            browser.manage().window().setSize(new Dimension(600, 1000));
+            Rig.await("the items fill the narrow map", LiveMapTest::liveItemsFillTheMap);
+            browser.findElement(By.id("clear")).click();
+            Rig.await("they fill the taller map", LiveMapTest::liveItemsFillTheMap);
+        } finally {
+            browser.manage().window().setSize(wide);
+            browser.get("about:blank");
+        }
+    }
+
+    /** Whether the items are live, and the highest and the lowest are each within a few pixels of the map's edge. */
+    private static boolean liveItemsFillTheMap() {
+        return text("#in-view").endsWith("live") && Boolean.TRUE.equals(browser.executeScript("""
+                const map = document.getElementById('map').getBoundingClientRect();
+                const ys = [...document.querySelectorAll('path.item')].map(dot => dot.getBoundingClientRect().y);
+                return Math.abs(Math.min(...ys) - map.top) < 15 && Math.abs(Math.max(...ys) - map.bottom) < 15;"""));
+    }
+
+    @Test
+    void anOldAnswerDoesNotStayWhileTheNextIsAwaited(Rig rig) {
+        Rig.fill(rig.client, "awaited", 3000, 60, 60, "");
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#60.5,60.5,6");
+        browser.findElement(By.id("shown")).sendKeys("awaited\n");
+        WebElement place = browser.findElement(By.id("place"));
+        place.sendKeys("60.5, 60.5\n");
+        Rig.await("the answer is shown", () -> text("#results").contains("awaited/"));
+        Rig.await("the items are counted", () -> text("#in-view").startsWith("3K items in view"));
+
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = (path, options) => /near|grid/.test(path) ? new Promise(() => {}) : real(path, options);""");
+        place.clear();
+        place.sendKeys("-60, 0\n");
+        assertThat(text("#summary")).isEqualTo("Searching…");
+        assertThat(text("#results") + text("#asked") + text("#in-view")).isEmpty();
+        browser.get("about:blank");
+    }
+
+    @Test
+    void greyItemsAreNeverCalledLive() throws IOException {
+        try (Rig own = new Rig(3, Map.of())) {
+            own.client.put("outage", "a", 1, 2, new byte[0]);
+            browser.get(own.http.base() + "/#1,2,12");
+            browser.findElement(By.id("shown")).sendKeys("outage\n");
+            Rig.await("the watch is ready", () -> text("#in-view").equals("1 item in view, live"));
+            own.cluster.killNode("n2");
+            own.cluster.killNode("n3");
+            Rig.await("the outage is shown", () -> !text("body.stale #health").isEmpty());
+            assertThat(text("#in-view")).doesNotContain("live");
+
+            own.cluster.startNode("n2");
+            own.cluster.startNode("n3");
+            Rig.await("it is live again", () -> text("#in-view").equals("1 item in view, live"));
+        } finally {
+            browser.get("about:blank");
+            browser.manage().logs().get("browser");
+        }
+    }
+
+    @Test
+    void itemsOnGroundThatDoesNotServeAreNotCalledLive(Rig rig) {
+        rig.client.put("unserved", "a", -20, -20, new byte[0]);
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#-20,-20,12");
+        browser.findElement(By.id("shown")).sendKeys("unserved\n");
+        Rig.await("the watch is ready", () -> text("#in-view").equals("1 item in view, live"));
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = async (path, options) => {
+                  if (!path.includes('status')) return real(path, options);
+                  const status = await (await real(path, options)).json();
+                  status.ranges.forEach(range => range.failing = range.kind === 'ground');
+                  return Response.json(status);
+                };""");
+        Rig.await("the failing ground is shown", () -> text("#legend").contains("not serving"));
+        assertThat(text("body.stale-items #in-view")).isEqualTo("1 item in view, perhaps out of date");
         browser.get("about:blank");
     }
 

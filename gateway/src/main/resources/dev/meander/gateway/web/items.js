@@ -9,6 +9,15 @@ const REFRESH_MS = 3000;
 /** A quiet watch sends its cursor every 6 s, and a call has 10 s to fail. */
 const SILENCE_MS = 13000;
 
+// What was last learned of the items, and whether the cluster's status casts doubt on it.
+let news = {text: ''}, doubted = false;
+
+/** A watch takes 10 s to fail, so the status is the first to show that its items may have changed unseen. */
+export function doubtItems(doubt) {
+  doubted = doubt;
+  say(news);
+}
+
 export function enableItems(map) {
   const dots = L.layerGroup().addTo(map);
   let tiles = null, following = new AbortController();
@@ -16,7 +25,7 @@ export function enableItems(map) {
   function choose() {
     tiles?.remove();
     tiles = $('shown').value ? new TileLayer($('shown').value, fail) : null;
-    say('');
+    say({text: ''});
     follow();
   }
 
@@ -24,6 +33,7 @@ export function enableItems(map) {
   async function follow() {
     following.abort();
     const {signal} = following = new AbortController();
+    if (!news.failed) say({text: ''});
     showTiles();
     while (tiles && !document.hidden && !signal.aborted) {
       const silence = watchdog();
@@ -42,7 +52,7 @@ export function enableItems(map) {
     showTiles();
     await tiles.refresh();
     signal.throwIfAborted();
-    say(`${compact(count)} items in view. Zoom in to see them move.`);
+    say({text: `${compact(count)} items in view`, ifCurrent: '. Zoom in to see them move.'});
   }
 
   /** Returns once far too many have entered, and fails with the stream. */
@@ -70,7 +80,7 @@ export function enableItems(map) {
       } else if (item.error) {
         throw new Error(item.error.message);
       }
-      if (ready && event !== 'update') say(`${plural(byId.size, 'item')} in view, live`);
+      if (ready && event !== 'update') say({text: `${plural(byId.size, 'item')} in view`, ifCurrent: ', live'});
     }
     throw new Error('The gateway has ended the watch.');
   }
@@ -79,14 +89,15 @@ export function enableItems(map) {
   function showTiles() {
     dots.clearLayers();
     if (!tiles || map.hasLayer(tiles)) return;
-    say('');
+    say({text: ''});
     tiles.addTo(map);
   }
 
   map.on('moveend', follow);
   document.addEventListener('visibilitychange', follow);
   $('shown').addEventListener('change', choose);
-  $('shown').addEventListener('focus', () => suggestLayers().catch(fail));
+  // The list needs all ground, so its failure says nothing of the items in view.
+  $('shown').addEventListener('focus', () => suggestLayers().catch(() => $('layers').replaceChildren()));
 }
 
 async function suggestLayers() {
@@ -94,13 +105,15 @@ async function suggestLayers() {
   $('layers').replaceChildren(...largest.map(({layer, count}) => new Option(`${layer}: ${compact(count)}`, layer)));
 }
 
-/** After a failure, whatever is drawn turns grey until there is better news. */
-function say(textContent, className = 'dim') {
-  Object.assign($('in-view'), {textContent, className});
-  document.body.classList.toggle('stale-items', className === 'bad');
+/** The words and the colour change together: whatever is drawn is grey, and not called live, until there is better news. */
+function say(latest) {
+  const {text, ifCurrent = '', failed = false} = news = latest;
+  $('in-view').textContent = text + (ifCurrent && doubted ? ', perhaps out of date' : ifCurrent);
+  $('in-view').className = failed || doubted ? 'bad' : 'dim';
+  document.body.classList.toggle('stale-items', failed || doubted);
 }
 
-const fail = error => say(error.message, 'bad');
+const fail = error => say({text: error.message, failed: true});
 
 /** Its signal is aborted unless it is reset in time. */
 function watchdog() {

@@ -25,6 +25,11 @@ export const CurveLayer = L.GridLayer.extend({
     this.shown.forEach((positions, tile) => paint(tile, positions, stretches));
   },
 
+  /** Whether a tile in view has a part of these stretches, which are in order. */
+  showsAny(stretches) {
+    return stretches.length > 0 && [...this.shown.values()].some(positions => positions.some(at => indexOf(stretches, at) >= 0));
+  },
+
   createTile(coords) {
     const tile = Object.assign(document.createElement('canvas'), {width: SIZE, height: SIZE});
     this.shown.set(tile, positionsOf(coords));

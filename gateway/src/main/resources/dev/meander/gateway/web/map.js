@@ -2,7 +2,7 @@
 
 import {changesBetween, nameOf, serverChanges} from './changes.js';
 import {indexOf, positionOf, positionOfKey, widthOf} from './curve.js';
-import {enableItems} from './items.js';
+import {doubtItems, enableItems} from './items.js';
 import {CurveLayer, seaLayer} from './layers.js';
 import {enableSearch} from './search.js';
 import {isRunning, showBadge, showNotices, showProblems, troubleOf} from './trouble.js';
@@ -25,6 +25,8 @@ const pin = L.circleMarker([0, 0], {radius: 9, color: '#fff', fill: false, inter
 // As the control range last reported them. `outage` says why there is no newer report, if there is none.
 // Until its first report, they are what some server has heard, which has no figures.
 let nodes = [], ranges = [], outage = null, reported = false;
+// Those of the ranges that do not serve.
+let failing = [];
 // Where the pointer is in the map's frame, or null.
 let pointer = null;
 
@@ -36,6 +38,8 @@ enableItems(map);
 addSea();
 poll();
 addEventListener('hashchange', followAddress);
+// Leaflet follows only the window's size, but in a narrow window the search card takes its room from the map.
+new ResizeObserver(() => map.invalidateSize()).observe($('map'));
 $('colour').addEventListener('change', paintRanges);
 $('login').addEventListener('submit', event => event.preventDefault());
 map.on('mousemove mouseout', ({type, containerPoint}) => {
@@ -76,7 +80,10 @@ async function addSea() {
 }
 
 async function poll() {
-  const late = setTimeout(() => showBadge(outage ?? 'no answer', {bad: true, stale: true}), LATE_MS);
+  const late = setTimeout(() => {
+    showBadge(outage ?? 'no answer', {bad: true, stale: true});
+    doubtItems(true);
+  }, LATE_MS);
   try {
     if (!document.hidden) update(await api('v1/status', TIMEOUT_MS));
   } catch (error) {
@@ -84,6 +91,7 @@ async function poll() {
     showProblems([error.name === 'TimeoutError' ? 'The gateway does not answer.' : error.message], [], goTo);
   }
   clearTimeout(late);
+  doubtItems(outage !== null || ground.showsAny(failing));
   describePointed();
   setTimeout(poll, POLL_MS);
 }
@@ -176,6 +184,7 @@ function paintRanges() {
       ...TROUBLE[troubleOf(range, mayRun)]};
   }));
   const troubles = Map.groupBy(ranges, range => troubleOf(range, mayRun));
+  failing = troubles.get('failing') ?? [];
   const key = (className, colour, text) => {
     const entry = element('span', `server ${className}`, text);
     entry.style.setProperty('--colour', `rgb(${colour.slice(0, 3)})`);

@@ -21,17 +21,18 @@ export function enableSearch(map) {
     if (!$('search').reportValidity()) return;
     const inView = L.latLng(centre.lat, nearestCopy(centre.lng, map.getCenter().lng));
     if (!map.getBounds().contains(inView)) map.panTo(inView, {animate: false});
-    const mine = ++newest;
+    clear();
+    const mine = newest;
     const radius = $('radius').value === '' ? autoRadius(map, centre) : $('radius').value * 1000;
     const query = new URLSearchParams(
       {lat: centre.lat, lon: centre.lng, radius_m: radius, limit: $('limit').value, values: false, explain: true});
     if ($('layer').value) query.set('layer', $('layer').value);
+    marks.addLayer(circleLayer(centre, radius, {color: '#fff', weight: 2, interactive: false}));
+    $('clear').hidden = false;
+    Object.assign($('summary'), {textContent: 'Searching…', className: 'dim'});
     const began = performance.now();
     const answer = await api(`v1/near?${query}`).catch(error => ({error}));
     if (mine !== newest) return;
-    clear();
-    marks.addLayer(circleLayer(centre, radius, {color: '#fff', weight: 2, interactive: false}));
-    $('clear').hidden = false;
     $('summary').className = answer.error ? 'bad' : '';
     if (answer.error) {
       $('summary').textContent = `At ${timeOfDay()}: ${answer.error.message}`;
