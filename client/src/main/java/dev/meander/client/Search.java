@@ -51,7 +51,7 @@ public final class Search {
     }
 
     /**
-     * Everything inside the first ring and outside the others, edges included. Edges are great circles, and a ring stands for the smaller of its two sides. Distances are from the centroid.
+     * Everything inside the first ring and outside the others, edges included. Edges are great circles, and a ring stands for the side that a flat map shows, or for the smaller one if it jumps the antimeridian. Distances are from the centroid.
      */
     public static Search polygon(List<List<Position>> rings) {
         return polygons(List.of(rings));
@@ -59,7 +59,7 @@ public final class Search {
 
     /** Everything in any of these, each as in {@link #polygon}. They may have 32,000 vertices in all. */
     public static Search polygons(List<List<List<Position>>> parts) {
-        int vertices = Polygon.vertices(parts);
+        int vertices = Checks.valid(() -> Polygon.vertices(parts));
         if (vertices > Polygon.MAX_VERTICES) {
             throw new MeanderException(
                     ErrorCode.TOO_LARGE,

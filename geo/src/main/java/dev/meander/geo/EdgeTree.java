@@ -16,6 +16,9 @@ final class EdgeTree {
     /** 0.06 mm. Rounding cannot put a point on the wrong side of a plane that is farther. */
     private static final double MARGIN = 1e-11;
 
+    /** Has one edge, far from the globe. */
+    private static final EdgeTree NONE = new EdgeTree(new S2Point(100, 0, 100), new S2Point(0, 100, 100), S2Point.Z_POS);
+
     private final S2Point centre;
     private final double radius;
 
@@ -29,9 +32,13 @@ final class EdgeTree {
 
     /** An edge of less than half a great circle. */
     EdgeTree(S2Point start, S2Point end) {
+        this(start, end, normal(start, end));
+    }
+
+    private EdgeTree(S2Point start, S2Point end, S2Point normal) {
         this.start = start;
         this.end = end;
-        normal = normal(start, end);
+        this.normal = normal;
         centre = S2Point.mul(S2Point.add(start, end), 0.5);
         radius = start.getDistance(end) / 2;
         left = null;
@@ -55,8 +62,8 @@ final class EdgeTree {
     }
 
     static EdgeTree of(List<EdgeTree> edges) {
-        if (edges.size() == 1) {
-            return edges.get(0);
+        if (edges.size() <= 1) {
+            return edges.isEmpty() ? NONE : edges.get(0);
         }
         EdgeTree left = of(edges.subList(0, edges.size() / 2));
         EdgeTree right = of(edges.subList(edges.size() / 2, edges.size()));

@@ -12,6 +12,7 @@ import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
 import com.google.common.geometry.S2Region;
 import com.google.common.geometry.S2ShapeIndex;
+import com.google.common.primitives.Ints;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The union of one or more polygons with holes, whose edges are great circles. So the antimeridian and the poles are
- * nothing special. Immutable.
+ * nothing special. {@link FlatMap} says how a shape that was drawn for a flat map is read. Immutable.
  */
 public final class Polygon implements Area {
     public static final int MAX_VERTICES = 32_000;
+
+    /** The sender of such a polygon has chosen the ranges for another shape, so no answer would be right. */
+    public static final String MISREAD_BY_OLD_CLIENTS =
+            "a client or gateway of 0.6.0 takes this polygon for another shape than a flat map shows; upgrade it";
 
     /** See {@link #crowding}. The check for crossings looks at each pair of such edges. */
     private static final int MAX_CROWDING = 2000;
@@ -62,6 +67,8 @@ public final class Polygon implements Area {
     /** If not, its parts may overlap, so that an edge has the inside on both sides. */
     private final boolean isOnePart;
 
+    private final boolean hasLargeUncutRing;
+
     // A race only computes the same immutable list twice.
     private @Nullable List<Span> covering;
 
@@ -70,12 +77,15 @@ public final class Polygon implements Area {
      *
      * @throws IllegalArgumentException naming the cause, if it is invalid or too large
      */
-    public Polygon(List<List<List<Position>>> parts) {
-        vertices = vertices(parts);
-        if (parts.isEmpty() || vertices > MAX_VERTICES) {
+    public Polygon(List<List<List<Position>>> given) {
+        vertices = vertices(given);
+        if (given.isEmpty() || vertices > MAX_VERTICES) {
             throw new IllegalArgumentException(
                     "a polygon has at least 3 and at most " + MAX_VERTICES + " vertices, not " + vertices);
         }
+        List<List<List<Position>>> parts = given.stream()
+                .map(rings -> rings.stream().map(FlatMap::followed).toList())
+                .toList();
         if (parts.stream().mapToInt(rings -> rings.size() - 1).sum() > Rings.MAX_HOLES) {
             throw new IllegalArgumentException("a polygon has at most " + Rings.MAX_HOLES + " holes");
         }
@@ -91,13 +101,14 @@ public final class Polygon implements Area {
             index.add(part.shape());
             all = all.union(part.getRectBound());
             sum = S2Point.add(sum, part.getCentroid());
-            part.getLoops().forEach(loop -> leaves.addAll(EdgeTree.edgesOf(loop.vertices())));
+            Rings.outlines(part).forEach(outline -> leaves.addAll(EdgeTree.edgesOf(outline)));
         }
         edges = EdgeTree.of(leaves);
         bound = all;
         southmost = all.latLo().degrees() - BOUND_SLACK_DEGREES;
         northmost = all.latHi().degrees() + BOUND_SLACK_DEGREES;
         isOnePart = parts.size() == 1;
+        hasLargeUncutRing = parts.stream().flatMap(List::stream).anyMatch(Rings::isLargeAndUncut);
         S2LatLng middle = new S2LatLng(sum);
         centre = new Position(middle.latDegrees(), middle.lngDegrees());
         encoded = encode(parts);
@@ -105,32 +116,49 @@ public final class Polygon implements Area {
         crowding = crowding(index);
     }
 
-    /** Of all rings together, not counting the repeat that closes one. */
+    /** Of all rings together, with the {@link #addedVertices}, and not counting the repeat that closes a ring. */
     public static int vertices(List<List<List<Position>>> parts) {
+        return Ints.saturatedCast(addedVertices(parts)
+                + parts.stream()
+                        .flatMap(List::stream)
+                        .mapToLong(ring ->
+                                ring.size() - (ring.size() > 1 && ring.get(0).equals(ring.get(ring.size() - 1)) ? 1 : 0))
+                        .sum());
+    }
+
+    /** Those that make an edge across a flat map follow its line. Throws as the constructor does. */
+    public static long addedVertices(List<List<List<Position>>> parts) {
         return parts.stream()
                 .flatMap(List::stream)
-                .mapToInt(ring ->
-                        ring.size() - (ring.size() > 1 && ring.get(0).equals(ring.get(ring.size() - 1)) ? 1 : 0))
+                .mapToLong(FlatMap::addedVertices)
                 .sum();
     }
 
     /** The reverse of {@link #encoded}. Throws as the constructor does. */
     public static Polygon decode(byte[] encoded) {
+        if (encoded.length > mostBytes(MAX_VERTICES)) {
+            throw new IllegalArgumentException("a polygon has at most " + MAX_VERTICES + " vertices");
+        }
         ByteBuffer bytes = ByteBuffer.wrap(encoded);
+        List<List<List<Position>>> parts;
         try {
-            if (encoded.length <= mostBytes(MAX_VERTICES)) {
-                return new Polygon(list(
-                        bytes,
-                        () -> list(
-                                bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble())))));
-            }
+            parts = list(
+                    bytes, () -> list(bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble()))));
         } catch (BufferUnderflowException e) {
             throw new IllegalArgumentException("malformed polygon", e);
         }
-        throw new IllegalArgumentException("a polygon has at most " + MAX_VERTICES + " vertices");
+        if (addedVertices(parts) > 0) {
+            throw new IllegalArgumentException(MISREAD_BY_OLD_CLIENTS);
+        }
+        return new Polygon(parts);
     }
 
-    /** The parts as given, each list after its length. The array itself, not to be changed. */
+    /** See {@link Rings#isLargeAndUncut}. */
+    public boolean hasLargeUncutRing() {
+        return hasLargeUncutRing;
+    }
+
+    /** The parts as given, with the added vertices, each list after its length. The array itself, not to be changed. */
     public byte[] encoded() {
         return encoded;
     }

@@ -9,12 +9,12 @@ import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
 import com.google.common.geometry.S2Polyline;
 import com.google.common.geometry.S2ShapeIndex;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Turns the rings of one polygon into S2's form, or says what is wrong with them. */
 final class Rings {
@@ -30,13 +30,16 @@ final class Rings {
     /** In steradians, 4 square kilometres. */
     private static final double EQUAL_AREAS = 1e-7;
 
+    /** In steradians. The sign of such an area is sure, and the ring of a lesser one is surely the smaller side. */
+    private static final double LARGE_AREA = 1;
+
     private Rings() {}
 
     /** An index of all their edges, unchecked. */
     static S2ShapeIndex edges(List<List<List<Position>>> parts) {
         S2ShapeIndex index = new S2ShapeIndex();
         for (List<Position> ring : Iterables.concat(parts)) {
-            List<S2Point> points = new ArrayList<>(distinct(onSphere(ring)));
+            List<S2Point> points = new ArrayList<>(distinct(onSphere(FlatMap.snapped(ring))));
             if (points.size() > 1) {
                 points.add(points.get(0));
                 index.add(new S2Polyline(points));
@@ -46,10 +49,11 @@ final class Rings {
     }
 
     /** The first ring is the shell, and the others are holes. {@code where} names the polygon in messages. */
-    static S2Polygon polygon(List<List<Position>> rings, String where) {
-        if (rings.isEmpty()) {
+    static S2Polygon polygon(List<List<Position>> given, String where) {
+        if (given.isEmpty()) {
             throw new IllegalArgumentException(where + " has no ring");
         }
+        List<List<Position>> rings = given.stream().map(FlatMap::snapped).toList();
         List<List<S2Point>> points = rings.stream().map(Rings::points).toList();
         List<S2Polygon> shapes = new ArrayList<>();
         for (int i = 0; i < rings.size(); i++) {
@@ -83,19 +87,20 @@ final class Rings {
     /** The ground that is in an odd number of the shapes, whose edges must not cross. */
     private static S2Polygon evenOdd(List<S2Polygon> shapes) {
         List<S2Loop> loops = new ArrayList<>();
-        shapes.forEach(shape -> shape.getLoops().forEach(loop -> loops.add(normalized(loop.vertices()))));
-        return withSide(
-                loops,
-                S2.origin(),
-                shapes.stream().filter(shape -> shape.contains(S2.origin())).count() % 2 == 1);
+        shapes.forEach(shape -> outlines(shape).forEach(outline -> loops.add(normalized(outline))));
+        S2Polygon polygon = new S2Polygon(loops);
+        boolean hasOrigin = shapes.stream().filter(shape -> shape.contains(S2.origin())).count() % 2 == 1;
+        return polygon.contains(S2.origin()) == hasOrigin ? polygon : complement(polygon);
     }
 
-    /** Of the two sides of these loops, the one that has the point, or else the one that lacks it. */
-    private static S2Polygon withSide(List<S2Loop> loops, S2Point point, boolean has) {
-        S2Polygon polygon = new S2Polygon(loops);
-        if (polygon.contains(point) == has) {
-            return polygon;
-        }
+    /** The whole globe has none. */
+    static List<List<S2Point>> outlines(S2Polygon shape) {
+        return shape.isFull()
+                ? List.of()
+                : shape.getLoops().stream().map(S2Loop::vertices).toList();
+    }
+
+    private static S2Polygon complement(S2Polygon polygon) {
         S2Polygon other = new S2Polygon();
         other.initToComplement(polygon);
         return other;
@@ -108,7 +113,6 @@ final class Rings {
     }
 
     private static List<S2Point> onSphere(List<Position> ring) {
-        ring.forEach(vertex -> Geo.checkPosition(vertex.lat(), vertex.lon()));
         return ring.stream()
                 .map(vertex -> Geo.point(vertex.lat(), vertex.lon()))
                 .toList();
@@ -117,101 +121,102 @@ final class Rings {
     /** The two sides of a cut get the same vertices. */
     private static List<S2Point> points(List<Position> ring) {
         List<S2Point> points = distinct(onSphere(ring));
-        if (!isCut(ring)) {
-            return points;
-        }
-        return distinct(Junctions.insert(
-                points, points.stream().filter(Rings::isOnAntimeridian).toList()));
+        return isCut(ring) ? distinct(withJunctions(points)) : points;
     }
 
-    /** A ring that was cut is the side on which the cut was. Without the cut, a band round the globe falls into loops. */
+    private static List<S2Point> withJunctions(List<S2Point> ring) {
+        return Junctions.insert(ring, ring.stream().filter(Rings::isOnAntimeridian).toList());
+    }
+
+    /** The side of the ring that a flat map shows, or the smaller one if the ring jumps the antimeridian. */
     private static S2Polygon shape(List<S2Point> ring, List<Position> drawn, String name) {
-        boolean cut = isCut(drawn);
+        double area = FlatMap.area(drawn);
         List<S2Loop> loops = new ArrayList<>();
-        S2Point inside = enclosedPole(drawn);
-        ArrayDeque<List<S2Point>> parts = new ArrayDeque<>(List.of(ring));
-        while (!parts.isEmpty()) {
-            List<S2Point> part = distinct(parts.remove());
-            Seam seam = cut ? seam(part) : null;
-            if (seam == null) {
-                loops.add(loop(part, name));
-                continue;
-            }
-            if (loops.size() + parts.size() > MAX_HOLES) {
-                throw new IllegalArgumentException(
-                        name + " is cut at the antimeridian more than " + MAX_HOLES + " times");
-            }
-            inside = S2Point.normalize(S2Point.add(part.get(seam.there), part.get(seam.there + 1)));
-            List<S2Point> rest = new ArrayList<>(part.subList(seam.back + 1, part.size()));
-            rest.addAll(part.subList(0, seam.there + 1));
-            parts.add(part.subList(seam.there + 1, seam.back));
-            parts.add(rest);
+        parted(area < -LARGE_AREA ? Lists.reverse(ring) : ring).forEach(points -> loops.add(loop(points, name)));
+        if (loops.size() > MAX_HOLES) {
+            throw new IllegalArgumentException(name + " is cut at the antimeridian more than " + MAX_HOLES + " times");
         }
-        if (inside == null && Math.abs(loops.get(0).getArea() - 2 * Math.PI) < EQUAL_AREAS) {
-            return half(ring, drawn, name);
+        if (loops.isEmpty()) {
+            if (Math.abs(area) > 4 * Math.PI - EQUAL_AREAS) {
+                return new S2Polygon(S2Loop.full());
+            }
+            throw new IllegalArgumentException(name + " has fewer than 3 distinct vertices, or encloses nothing");
         }
-        S2Polygon shape = inside == null ? new S2Polygon(loops) : withSide(loops, inside, true);
+        S2Polygon shape = Math.abs(area) > LARGE_AREA ? leftOf(loops) : smallerSide(loops, name);
         S2Error error = new S2Error();
-        if (inside != null && shape.findValidationError(error)) {
+        if (shape.numLoops() > 1 && shape.findValidationError(error)) {
             throw new IllegalArgumentException(name + " intersects itself: " + error.text());
         }
         return shape;
     }
 
-    /** A pole that the ring goes to along a meridian, and comes back from along the same one a full turn later. */
-    private static @Nullable S2Point enclosedPole(List<Position> ring) {
-        Position before = null;
-        Position pole = null;
-        for (Position vertex : Iterables.concat(ring, ring)) {
-            if (isPole(vertex)) {
-                pole = vertex;
-            } else if (pole != null && before != null && Math.abs(vertex.lon() - before.lon()) == 360) {
-                return Geo.point(pole.lat(), 0);
-            } else {
-                before = vertex;
-                pole = null;
-            }
-        }
-        return null;
+    private static S2Polygon leftOf(List<S2Loop> loops) {
+        S2Polygon shape = new S2Polygon();
+        shape.initOriented(loops);
+        return shape;
     }
 
-    private static boolean isPole(Position vertex) {
-        return Math.abs(vertex.lat()) == 90;
+    private static S2Polygon smallerSide(List<S2Loop> loops, String name) {
+        loops.forEach(S2Loop::normalize);
+        S2Polygon shape = new S2Polygon(loops);
+        double overHalf = shape.getArea() - 2 * Math.PI;
+        if (Math.abs(overHalf) < EQUAL_AREAS) {
+            throw new IllegalArgumentException(
+                    name + " halves the globe, so either side could be meant; cut it at the antimeridian, as for a flat map");
+        }
+        return overHalf > 0 ? complement(shape) : shape;
     }
 
-    /** Neither side of this ring is the smaller, so it stands for the one that a flat map shows inside it. */
-    private static S2Polygon half(List<S2Point> ring, List<Position> drawn, String name) {
-        double clockwise = 0;
-        for (int i = 0; i < drawn.size(); i++) {
-            Position from = drawn.get(i);
-            Position to = drawn.get((i + 1) % drawn.size());
-            if (Math.abs(to.lon() - from.lon()) > 180 && !isPole(from) && !isPole(to)) {
-                throw new IllegalArgumentException(
-                        name
-                                + " halves the globe, so either side could be meant; cut it at the antimeridian, as for a flat map");
+    /**
+     * The loops that a ring falls into on the globe, where the map's two sides are one line and its top and bottom are
+     * points. A band becomes two loops, for example, and the cut between them, walked there and back, is left out.
+     */
+    private static List<List<S2Point>> parted(List<S2Point> ring) {
+        List<List<S2Point>> loops = new ArrayList<>();
+        List<S2Point> open = new ArrayList<>();
+        // Places in the open path, by the height of a point of the antimeridian.
+        Map<Double, Integer> visited = new HashMap<>();
+        for (S2Point point : ring) {
+            Integer before = isOnAntimeridian(point) ? visited.putIfAbsent(height(point), open.size()) : null;
+            if (before != null) {
+                loops.add(distinct(open.subList(before, open.size())));
+                open.subList(before + 1, open.size()).stream()
+                        .filter(Rings::isOnAntimeridian)
+                        .forEach(closed -> visited.remove(height(closed)));
+                open.subList(before, open.size()).clear();
             }
-            clockwise += (to.lon() - from.lon()) * (to.lat() + from.lat());
+            open.add(point);
         }
-        return new S2Polygon(new S2Loop(distinct(clockwise > 0 ? Lists.reverse(ring) : ring)));
+        loops.add(distinct(open));
+        loops.removeIf(loop -> loop.size() < 3);
+        return loops;
     }
 
-    /** Two edges of a ring, by their first vertices, that run both ways along one stretch of the antimeridian. */
-    private record Seam(int there, int back) {}
+    /** Equal only for equal points of the antimeridian, also near a pole. */
+    private static double height(S2Point point) {
+        return StrictMath.atan2(point.getZ() + 0.0, Math.abs(point.getX()));
+    }
 
-    private static @Nullable Seam seam(List<S2Point> ring) {
-        Map<List<Double>, Integer> edges = new HashMap<>();
-        for (int i = 0; i < ring.size(); i++) {
-            S2Point from = ring.get(i);
-            S2Point to = ring.get((i + 1) % ring.size());
-            if (isOnAntimeridian(from) && isOnAntimeridian(to)) {
-                Integer there = edges.get(List.of(to.getZ() + 0.0, from.getZ() + 0.0));
-                if (there != null) {
-                    return new Seam(there, i);
-                }
-                edges.put(List.of(from.getZ() + 0.0, to.getZ() + 0.0), i);
+    /**
+     * Whether the ring is the larger of its sides, and no cut shows that. A client or server of 0.6.0 takes the smaller
+     * side then.
+     */
+    static boolean isLargeAndUncut(List<Position> given) {
+        List<Position> ring = FlatMap.snapped(given);
+        if (!(Math.abs(FlatMap.area(ring)) > 2 * Math.PI + EQUAL_AREAS)) {
+            return false;
+        }
+        List<S2Point> whole = onSphere(ring);
+        List<S2Point> cut = isCut(ring) ? withJunctions(whole) : List.of();
+        Set<List<Double>> edges = new HashSet<>();
+        for (int i = 0; i < cut.size(); i++) {
+            S2Point from = cut.get(i);
+            S2Point to = cut.get((i + 1) % cut.size());
+            if (isOnAntimeridian(from) && isOnAntimeridian(to) && !isSame(from, to)) {
+                edges.add(List.of(height(from), height(to)));
             }
         }
-        return null;
+        return edges.stream().noneMatch(edge -> edges.contains(Lists.reverse(edge)));
     }
 
     private static boolean isOnAntimeridian(S2Point point) {
@@ -224,11 +229,7 @@ final class Rings {
         return loop;
     }
 
-    /** Whichever way the ring turns, it stands for the smaller of the two sides. */
     private static S2Loop loop(List<S2Point> points, String name) {
-        if (points.size() < 3) {
-            throw new IllegalArgumentException(name + " has fewer than 3 distinct vertices, or encloses nothing");
-        }
         for (int i = 0; i < points.size(); i++) {
             if (S2Point.add(points.get(i), points.get((i + 1) % points.size())).norm() < ANTIPODAL) {
                 throw new IllegalArgumentException(name + " has an edge between antipodes; add a vertex between them");
@@ -239,7 +240,6 @@ final class Rings {
         if (loop.findValidationError(error)) {
             throw new IllegalArgumentException(name + " intersects itself: " + error.text());
         }
-        loop.normalize();
         return loop;
     }
 

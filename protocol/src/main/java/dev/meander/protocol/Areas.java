@@ -44,7 +44,8 @@ public final class Areas {
         Polygon polygon = (Polygon) area;
         // A server of 0.4.0 joins the cuts only if it is told to.
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
-                .setJoinCuts(true);
+                .setJoinCuts(true)
+.setLargeUncutRing(polygon.hasLargeUncutRing());
     }
 
     /** False if {@link #read} would have to build a large polygon, which may take too long for a loop. */
@@ -61,6 +62,9 @@ public final class Areas {
             case POLYGON -> polygon(request.getPolygon());
             case SHAPE_NOT_SET -> null;
         };
+        if (shape instanceof Polygon polygon && polygon.hasLargeUncutRing() && !request.getLargeUncutRing()) {
+            throw new IllegalArgumentException(Polygon.MISREAD_BY_OLD_CLIENTS);
+        }
         if (shape != null && !request.hasRadiusM()) {
             return shape;
         }

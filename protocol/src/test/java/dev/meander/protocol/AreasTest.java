@@ -1,13 +1,16 @@
 package dev.meander.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import dev.meander.geo.SpanSet;
 import dev.meander.wire.QueryRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ class AreasTest {
         QueryRequest.Builder request = request(ring);
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
         assertThat(Areas.read(request).contains(80, 0)).isFalse();
+        assertThat(request.getLargeUncutRing()).as("0.6.0 reads it alike").isFalse();
     }
 
     @Test
@@ -35,6 +39,30 @@ class AreasTest {
         assertThat(new SpanSet(Areas.read(request).covering()).contains(onCut)).isTrue();
         assertThat(Areas.read(request).contains(0, 0)).isTrue();
         assertThat(Areas.read(request).contains(70, 180)).isFalse();
+        assertThat(request.getLargeUncutRing()).as("0.6.0 reads it alike").isFalse();
+    }
+
+    @Test
+    void aLargeUncutRingIsReadOnlyForAClientThatTookItsLargerSide() {
+        List<Position> ring = parallel(-70, -150, 150);
+        ring.addAll(parallel(70, 150, -150));
+        QueryRequest.Builder request = request(ring);
+        assertThat(Areas.read(request).contains(0, 0)).isTrue();
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Areas.read(request.clearLargeUncutRing()))
+                .withMessageContaining("upgrade it");
+    }
+
+    @Test
+    void anEdgeAcrossTheMapIsReadOnlyForAClientThatFollowedIt() {
+        List<Position> ring = parallel(-35, -180, 180);
+        ring.addAll(List.of(new Position(-60, 180), new Position(-60, -180)));
+        assertThat(Areas.read(request(ring)).contains(-70, 0)).isFalse();
+        ByteBuffer asGiven = ByteBuffer.allocate(12 + 16 * ring.size()).putInt(1).putInt(1).putInt(ring.size());
+        ring.forEach(vertex -> asGiven.putDouble(vertex.lat()).putDouble(vertex.lon()));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Areas.read(request(ring).setPolygon(ByteString.copyFrom(asGiven.array()))))
+                .withMessageContaining("upgrade it");
     }
 
     private static QueryRequest.Builder request(List<Position> ring) {

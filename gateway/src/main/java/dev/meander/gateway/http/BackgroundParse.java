@@ -36,8 +36,13 @@ final class BackgroundParse {
     static <T> void run(Exchange exchange, byte[] body, Function<LongConsumer, T> parse, Consumer<T> then) {
         if (body.length <= SMALL_BYTES) {
             then.accept(parse.apply(exchange::reserve));
-            return;
+        } else {
+            start(exchange, parse, then);
         }
+    }
+
+    /** As {@link #run}, but never on the loop. */
+    static <T> void start(Exchange exchange, Function<LongConsumer, T> parse, Consumer<T> then) {
         BackgroundParse job = new BackgroundParse(exchange);
         var _ = CompletableFuture.supplyAsync(() -> job.inTurns(parse), Thread::startVirtualThread)
                 .thenAcceptAsync(

@@ -108,11 +108,22 @@ final class SearchCalls {
     static void withPolygon(Exchange exchange, byte[] body, Consumer<Search> then) {
         Target target = exchange.target();
         Consumer<Search> goOn = shape -> then.accept(centred(target, shape));
-        if (body.length <= Areas.SMALL_POLYGON_BYTES) {
-            goOn.accept(GeoJson.polygon(body));
-        } else {
-            exchange.compute(exchange.worker().polygons(), () -> GeoJson.polygon(body), goOn);
+        GeoJson small = body.length <= Areas.SMALL_POLYGON_BYTES ? GeoJson.read(body) : null;
+        if (small != null && small.addedMemory() == 0) {
+            goOn.accept(small.build());
+            return;
         }
+        record Built(Search shape, long addedMemory) {}
+        exchange.compute(
+                exchange.worker().polygons(),
+                () -> {
+                    GeoJson rings = GeoJson.read(body);
+                    return new Built(rings.build(), rings.addedMemory());
+                },
+                built -> {
+                    exchange.reserve(built.addedMemory());
+                    goOn.accept(built.shape());
+                });
     }
 
     /** A box or polygon may have a centre for its distances, and a radius. */

@@ -29,12 +29,12 @@ final class WatchCalls {
         BiConsumer<Watch, Set<String>> send = sender(exchange, target.flag("values", true));
         exchange.client().require(Right.READ, layers);
         byte[] body = exchange.takeBody();
-        BackgroundParse.run(
+        // Even a small body can hold shapes that take seconds to build.
+        BackgroundParse.start(
                 exchange,
-                body,
                 built -> {
                     built.accept(GeoJson.memoryOf(body));
-                    return GeoJson.fences(body, () -> built.accept(0));
+                    return GeoJson.fences(body, built);
                 },
                 features -> send.accept(Watch.of(features.fences(), layers), features.numericIds()));
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -38,9 +39,27 @@ public final class GeoJson {
 
     /** Throws {@link MeanderException}, naming the cause. */
     public static Search polygon(byte[] body) {
+        return read(body).build();
+    }
+
+    /** The rings of a polygon, not yet checked. Throws like {@link #polygon}. */
+    public static GeoJson read(byte[] body) {
         GeoJson reader = new GeoJson();
         reader.add(WriteFields.parse(body, reader::value));
-        return Search.polygons(reader.parts);
+        return reader;
+    }
+
+    public Search build() {
+        return Search.polygons(parts);
+    }
+
+    /** Beyond {@link #memoryOf} the body. It is 0 unless an edge runs across a flat map, which takes thousands of vertices. */
+    public long addedMemory() {
+        try {
+            return ARRAY_BYTES * Math.min(Polygon.MAX_VERTICES, Polygon.addedVertices(parts));
+        } catch (IllegalArgumentException e) {
+            throw invalid(String.valueOf(e.getMessage()));
+        }
     }
 
     /** About what its shapes will take, known before they are built. */
@@ -56,11 +75,11 @@ public final class GeoJson {
 
     /** Throws like {@link #polygon}. */
     public static Features fences(byte[] body) {
-        return fences(body, () -> {});
+        return fences(body, added -> {});
     }
 
-    /** Runs the task between small steps of the work, which a throw of it ends. */
-    public static Features fences(byte[] body, Runnable betweenSteps) {
+    /** Between small steps of the work, tells the task their {@link #addedMemory}. A throw of it ends the work. */
+    public static Features fences(byte[] body, LongConsumer betweenSteps) {
         Set<String> numericIds = new HashSet<>();
         Fences all = WriteFields.parse(body, json -> {
                     Fences.Builder fences = Fences.builder();
@@ -79,21 +98,21 @@ public final class GeoJson {
                     }
                     return fences;
                 })
-                .build(betweenSteps);
+                .build(() -> betweenSteps.accept(0));
         return new Features(all, numericIds);
     }
 
     /** One feature at a time, since all of them as maps would take many times the memory. */
     private static void addFences(
-            JsonParser json, Fences.Builder fences, Set<String> numericIds, Runnable betweenSteps) {
+            JsonParser json, Fences.Builder fences, Set<String> numericIds, LongConsumer betweenSteps) {
         for (int number = 1; json.nextToken() != JsonToken.END_ARRAY; number++) {
-            betweenSteps.run();
+            GeoJson reader = new GeoJson();
             try {
-                GeoJson reader = new GeoJson();
                 reader.addFence(reader.value(json), fences, numericIds);
             } catch (MeanderException e) {
                 throw new MeanderException(e.code(), "feature " + number + ": " + e.getMessage());
             }
+            betweenSteps.accept(reader.addedMemory());
         }
     }
 
