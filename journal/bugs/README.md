@@ -223,6 +223,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A grant could keep receipts for ever, and so stop servers](far-stamps-keep-receipts.md)
 - [`--field-column` missed a padded header](field-column-not-found.md)
 - [The first burst of an overload waits long, or ends in doubt](first-burst-outlasts-its-writes.md)
+- [Shapes that were drawn for a flat map gave the wrong items](flat-map-shapes-were-misread.md)
 - [A flood of calls to frozen servers ended seconds past its timeout](floods-end-past-their-timeout.md)
 - [A put to sound ground is refused with a later put of its item](folded-put-shares-a-refusal.md)
 - [A put that was folded with older ones timed out with the oldest](folded-put-timed-out-early.md)
