@@ -17,7 +17,8 @@ final class EdgeTree {
     private static final double MARGIN = 1e-11;
 
     /** Has one edge, far from the globe. */
-    private static final EdgeTree NONE = new EdgeTree(new S2Point(100, 0, 100), new S2Point(0, 100, 100), S2Point.Z_POS);
+    private static final EdgeTree NONE =
+            new EdgeTree(new S2Point(100, 0, 100), new S2Point(0, 100, 100), S2Point.Z_POS);
 
     private final S2Point centre;
     private final double radius;

@@ -96,8 +96,9 @@ final class FlatMap {
         }
         if (west != east && !fullTurn) {
             Edge edge = edge(ring, lines.nextSetBit(0));
-            throw new IllegalArgumentException("the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
-                    + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
+            throw new IllegalArgumentException(
+                    "the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
+                            + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
         }
         return lines;
     }
@@ -112,7 +113,8 @@ final class FlatMap {
                 others.add(other);
             }
         }
-        return others.size() > 2 && others.subList(1, others.size() - 1).stream().anyMatch(line::meets);
+        return others.size() > 2
+                && others.subList(1, others.size() - 1).stream().anyMatch(line::meets);
     }
 
     private static Edge edge(List<Position> ring, int first) {

@@ -121,8 +121,8 @@ public final class Polygon implements Area {
         return Ints.saturatedCast(addedVertices(parts)
                 + parts.stream()
                         .flatMap(List::stream)
-                        .mapToLong(ring ->
-                                ring.size() - (ring.size() > 1 && ring.get(0).equals(ring.get(ring.size() - 1)) ? 1 : 0))
+                        .mapToLong(ring -> ring.size()
+                                - (ring.size() > 1 && ring.get(0).equals(ring.get(ring.size() - 1)) ? 1 : 0))
                         .sum());
     }
 
@@ -143,7 +143,8 @@ public final class Polygon implements Area {
         List<List<List<Position>>> parts;
         try {
             parts = list(
-                    bytes, () -> list(bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble()))));
+                    bytes,
+                    () -> list(bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble()))));
         } catch (BufferUnderflowException e) {
             throw new IllegalArgumentException("malformed polygon", e);
         }

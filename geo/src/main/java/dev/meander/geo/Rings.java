@@ -89,7 +89,8 @@ final class Rings {
         List<S2Loop> loops = new ArrayList<>();
         shapes.forEach(shape -> outlines(shape).forEach(outline -> loops.add(normalized(outline))));
         S2Polygon polygon = new S2Polygon(loops);
-        boolean hasOrigin = shapes.stream().filter(shape -> shape.contains(S2.origin())).count() % 2 == 1;
+        boolean hasOrigin =
+                shapes.stream().filter(shape -> shape.contains(S2.origin())).count() % 2 == 1;
         return polygon.contains(S2.origin()) == hasOrigin ? polygon : complement(polygon);
     }
 
@@ -125,7 +126,8 @@ final class Rings {
     }
 
     private static List<S2Point> withJunctions(List<S2Point> ring) {
-        return Junctions.insert(ring, ring.stream().filter(Rings::isOnAntimeridian).toList());
+        return Junctions.insert(
+                ring, ring.stream().filter(Rings::isOnAntimeridian).toList());
     }
 
     /** The side of the ring that a flat map shows, or the smaller one if the ring jumps the antimeridian. */
@@ -162,7 +164,8 @@ final class Rings {
         double overHalf = shape.getArea() - 2 * Math.PI;
         if (Math.abs(overHalf) < EQUAL_AREAS) {
             throw new IllegalArgumentException(
-                    name + " halves the globe, so either side could be meant; cut it at the antimeridian, as for a flat map");
+                    name
+                            + " halves the globe, so either side could be meant; cut it at the antimeridian, as for a flat map");
         }
         return overHalf > 0 ? complement(shape) : shape;
     }

@@ -58,12 +58,16 @@ class FlatMapTest {
                     continue;
                 }
                 boolean inside = shape.contains(point);
-                assertThat(polygon.contains(lat, lon)).as("%s, %s", which, point).isEqualTo(inside);
+                assertThat(polygon.contains(lat, lon))
+                        .as("%s, %s", which, point)
+                        .isEqualTo(inside);
                 assertThat(walk.contains(lat, lon)).as("%s, %s", which, point).isEqualTo(inside);
                 assertThat(polygon.relate(lat, lon, lat, lon))
                         .isNotEqualTo(inside ? Polygon.Relation.OUTSIDE : Polygon.Relation.INSIDE);
                 if (inside) {
-                    assertThat(covering.contains(new Key(Geo.cell(lat, lon), 0))).as(which).isTrue();
+                    assertThat(covering.contains(new Key(Geo.cell(lat, lon), 0)))
+                            .as(which)
+                            .isTrue();
                 }
             }
         }
@@ -128,7 +132,8 @@ class FlatMapTest {
 
     @Test
     void aVertexIsTakenForTheBorderOnlyWithinCentimetres() {
-        assertThat(of(170, 0, 180.00000000000014, 0, 180.0000005, 9).contains(1, 179)).isTrue();
+        assertThat(of(170, 0, 180.00000000000014, 0, 180.0000005, 9).contains(1, 179))
+                .isTrue();
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> of(170, 0, 180.00001, 0, 180, 9))
                 .withMessageContaining("longitude must be");
@@ -145,7 +150,8 @@ class FlatMapTest {
                     ? box(lon - size, lat - size / 2, lon + random.nextDouble(5, 170), lat + size / 2)
                     : star(random, lon, lat, size);
             for (int turn = -360; turn <= 360; turn += 360) {
-                land = land.union(AffineTransformation.translationInstance(turn, 0).transform(piece));
+                land = land.union(
+                        AffineTransformation.translationInstance(turn, 0).transform(piece));
             }
         }
         Geometry shape = random.nextBoolean() ? WORLD.intersection(land) : WORLD.difference(land);
@@ -160,7 +166,8 @@ class FlatMapTest {
         Coordinate[] ring = new Coordinate[13];
         for (int i = 0; i < 12; i++) {
             double radius = random.nextDouble(size / 3, size);
-            ring[i] = new Coordinate(lon + radius * Math.cos(i * Math.PI / 6), lat + radius * Math.sin(i * Math.PI / 6) / 2);
+            ring[i] = new Coordinate(
+                    lon + radius * Math.cos(i * Math.PI / 6), lat + radius * Math.sin(i * Math.PI / 6) / 2);
         }
         ring[12] = ring[0];
         return JTS.createPolygon(ring);
@@ -190,7 +197,10 @@ class FlatMapTest {
             boolean asItIs = WORLD.getBoundary().covers(edge) || Math.abs(to.x - from.x) == 360;
             // Great circles from one vertex to two points of a pole would be one meridian.
             boolean nearPole = Math.abs(from.y) == 90 || Math.abs(to.y) == 90;
-            Coordinate[] points = (asItIs ? edge : Densifier.densify(edge, nearPole ? Math.min(1, edge.getLength() / 2) : 1)).getCoordinates();
+            Coordinate[] points = (asItIs
+                            ? edge
+                            : Densifier.densify(edge, nearPole ? Math.min(1, edge.getLength() / 2) : 1))
+                    .getCoordinates();
             for (int k = 0; k < points.length - 1; k++) {
                 ring.add(new Position(points[k].y, points[k].x * (Math.abs(points[k].x) == 180 ? rounding : 1)));
             }

@@ -45,7 +45,7 @@ public final class Areas {
         // A server of 0.4.0 joins the cuts only if it is told to.
         return request.setPolygon(UnsafeByteOperations.unsafeWrap(polygon.encoded()))
                 .setJoinCuts(true)
-.setLargeUncutRing(polygon.hasLargeUncutRing());
+                .setLargeUncutRing(polygon.hasLargeUncutRing());
     }
 
     /** False if {@link #read} would have to build a large polygon, which may take too long for a loop. */

@@ -58,7 +58,8 @@ class AreasTest {
         List<Position> ring = parallel(-35, -180, 180);
         ring.addAll(List.of(new Position(-60, 180), new Position(-60, -180)));
         assertThat(Areas.read(request(ring)).contains(-70, 0)).isFalse();
-        ByteBuffer asGiven = ByteBuffer.allocate(12 + 16 * ring.size()).putInt(1).putInt(1).putInt(ring.size());
+        ByteBuffer asGiven =
+                ByteBuffer.allocate(12 + 16 * ring.size()).putInt(1).putInt(1).putInt(ring.size());
         ring.forEach(vertex -> asGiven.putDouble(vertex.lat()).putDouble(vertex.lon()));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Areas.read(request(ring).setPolygon(ByteString.copyFrom(asGiven.array()))))
