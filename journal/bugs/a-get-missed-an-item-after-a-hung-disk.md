@@ -2,7 +2,7 @@
 
 ## Found by
 
-`ServerCommandTest.aServerWhoseDiskHangsExitsWithZeroAfterSigterm`, in a run of all tests at 323a9e90. It is open.
+`ServerCommandTest.aServerWhoseDiskHangsExitsWithZeroAfterSigterm`, in a run of all tests at 323a9e90.
 
 ## How it showed
 
@@ -37,3 +37,13 @@ on ports from the same pool. If one took this port, the restarted server failed 
 That fits all that was seen, but needs a chance of well under one in a hundred for each run.
 
 The test now takes a port outside that pool and holds a claim on it. It checks that the restarted server lives, gets twice, and prints the server's log if it fails. If it fails again, the fault is the server's.
+
+## How it was closed
+
+No design ends an unknown cause, so the suspected one was made impossible instead. A client already kept to the first cluster that it met, and `--cluster DIR` to the folder's. But each command with `--join` is
+a new client, and neither it nor a gateway could be told which cluster was meant. Now `status` shows the id, and `--cluster-id` takes it. The test gives it to both gets, so another cluster can no longer answer them.
+A second test puts another cluster at the address on purpose: with the id, the `get` fails and names the cause.
+
+Looking for that found two more gaps. A local cluster's gateway, and the wait for a local cluster to serve, took whichever cluster had the ports. And a client that had a map called the servers of another cluster "not answering".
+
+The row has left the known issues, since there is no trigger to give and no test that fails. The cause is still not proven. If this test fails again, it has shown a fault of the server.

@@ -76,7 +76,7 @@ final class StatusCommand extends ClientCommand {
         out.print(verdict(status) + ": " + (status.getCurrent() ? number(items(status)) + " items in " : "")
                 + number(status.getRangeCount()) + " ranges, after " + number(status.getSplits()) + " splits, "
                 + number(status.getMerges()) + " merges and " + number(status.getMoves()) + " moves. Cluster version "
-                + status.getClusterVersion() + ".");
+                + status.getClusterVersion() + ", id " + Long.toHexString(status.getCluster()) + ".");
         print(servers(status).lines());
         if (ranges) {
             print(ranges(status).lines());

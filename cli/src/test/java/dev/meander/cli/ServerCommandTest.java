@@ -165,7 +165,8 @@ class ServerCommandTest {
         }
         new ProcessBuilder(mkfifo).redirectError(Redirect.DISCARD).start().waitFor();
         Run before = meander("status", "--json", "--join=" + address);
-        Run put = meander("put", "x", 1, 2, "kept", "--join=" + address);
+        String same = "--cluster-id=" + clusterId(address);
+        Run put = meander("put", "x", 1, 2, "kept", "--join=" + address, same);
         put.ok();
         while (!Files.readString(dir.resolve("a.log")).contains("the disk has stopped")) {
             Thread.sleep(100);
@@ -176,13 +177,37 @@ class ServerCommandTest {
         new ProcessBuilder("cp", "-Rp", dir + "/a", dir + "/as-stopped").start().waitFor();
         Process again = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
         meander("status", "--wait=90", "--join=" + address).ok();
-        Run first = meander("get", "x", "--raw", "--join=" + address);
-        Run second = meander("get", "x", "--raw", "--join=" + address);
+        Run first = meander("get", "x", "--raw", "--join=" + address, same);
+        Run second = meander("get", "x", "--raw", "--join=" + address, same);
         Run after = meander("status", "--json", "--join=" + address);
         assertThat(List.of(first, second))
                 .as("in %s%n%s%n%s%n%s%n%s", dir, before, put, after, Files.readString(dir.resolve("a.log")))
                 .containsOnly(new Run(Exit.OK, "kept", ""));
         assertThat(again.isAlive()).isTrue();
+    }
+
+    @Test
+    void aGetThatNamesItsClusterIsNotAnsweredByAnotherAtTheSameAddress() throws IOException, InterruptedException {
+        String address = Ports.anyFree();
+        String join = "--join=" + address;
+        Process ours = server("a", "--listen=" + address, "--init", "--set=replicas.min=1");
+        meander("status", "--wait=90", join).ok();
+        String same = "--cluster-id=" + clusterId(address);
+        meander("put", "x", 1, 2, "kept", join, same).ok();
+        ours.destroyForcibly().waitFor();
+
+        server("b", "--listen=" + address, "--init", "--set=replicas.min=1");
+        meander("status", "--wait=90", join).ok();
+        meander("get", "x", join, same).exits(Exit.UNAVAILABLE, "another cluster");
+        meander("status", join, same).exits(Exit.UNAVAILABLE, "another cluster");
+        meander("get", "x", join, "--cluster-id=prod").exits(Exit.INVALID, "hexadecimal");
+    }
+
+    private static String clusterId(String address) {
+        return meander("status", "--json", "--join=" + address)
+                .json()
+                .get("cluster_id")
+                .asString();
     }
 
     private Process server(String name, String... options) throws IOException {

@@ -66,6 +66,11 @@ public record GatewayConfig(
                 Math.min(QUARTER_HEAP, DirectMemory.maxBytes() / 3));
     }
 
+    /** See {@link ClientOptions#cluster}. */
+    public GatewayConfig withCluster(long id) {
+        return new GatewayConfig(client.withCluster(id), http, resp, threads, security, bufferBytes, slowCalls, cors);
+    }
+
     public GatewayConfig withSlowCalls(SlowCallLog log) {
         return new GatewayConfig(client, http, resp, threads, security, bufferBytes, log, cors);
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a cluster, as a picocli mixin. */
@@ -21,6 +22,9 @@ public final class ClusterOptions {
             paramLabel = "HOST:PORT",
             description = "Some servers of any cluster. Default: $MEANDER_JOIN.")
     private List<String> join = List.of();
+
+    @Mixin
+    private ClusterIdOption id = new ClusterIdOption();
 
     @Option(
             names = "--credentials",
@@ -49,7 +53,8 @@ public final class ClusterOptions {
         ClientOptions options = local().map(LocalCluster::clientOptions)
                 .orElseGet(() ->
                         join.isEmpty() ? ClientOptions.of(System.getenv("MEANDER_JOIN")) : ClientOptions.of(join));
-        return options.withTimeout(Duration.ofMillis((long) (timeoutSeconds * 1000)));
+        return options.withCluster(id.value() == 0 ? options.cluster() : id.value())
+                .withTimeout(Duration.ofMillis((long) (timeoutSeconds * 1000)));
     }
 
     /** A new client, which the caller closes. */

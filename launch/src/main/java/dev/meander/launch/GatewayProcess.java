@@ -24,6 +24,9 @@ public final class GatewayProcess extends Daemon {
             description = "Some servers of the cluster.")
     private List<String> join = List.of();
 
+    @Mixin
+    private ClusterIdOption cluster = new ClusterIdOption();
+
     @Option(
             names = {"--http", "--listen"},
             paramLabel = "HOST:PORT",
@@ -63,6 +66,7 @@ public final class GatewayProcess extends Daemon {
     int run() throws IOException {
         Ports.requireKnownHosts(http, resp);
         GatewayConfig config = new GatewayConfig(join, http, resp.isEmpty() ? null : resp, threads, listener.security())
+                .withCluster(cluster.value())
                 .withSlowCalls(newSlowCallLog())
                 .withCorsOrigins(corsOrigins);
         try (Gateway gateway = Gateway.start(config)) {

@@ -2,10 +2,14 @@ package dev.meander.launch;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.meander.files.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +29,14 @@ final class JoinedFile {
             String line = "This folder has been in cluster %x, so --init founds no other.\n".formatted(cluster);
             Durable.replace(in(dir), line.getBytes(ISO_8859_1));
         }
+    }
+
+    /** The cluster that most of these folders of a local cluster name, or 0 if none names one. */
+    static long clusterOfMost(Path parent, List<String> folders) {
+        Multiset<Long> named = LinkedHashMultiset.create();
+        folders.forEach(name -> named.add(cluster(parent.resolve(name))));
+        named.setCount(0L, 0);
+        return named.stream().max(Comparator.comparingInt(named::count)).orElse(0L);
     }
 
     /** 0 if the file cannot be read, or is of a release that names no cluster in it. */

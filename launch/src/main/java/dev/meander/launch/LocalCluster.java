@@ -1,7 +1,5 @@
 package dev.meander.launch;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
@@ -13,8 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -264,12 +260,9 @@ public final class LocalCluster {
                 throw new MeanderException(ErrorCode.UNAVAILABLE, why);
             });
         }
-        Multiset<Long> named = LinkedHashMultiset.create();
-        file.names().forEach(name -> named.add(JoinedFile.cluster(dir.resolve(name))));
-        named.setCount(0L, 0);
-        if (!named.isEmpty()) {
-            return ClientOptions.of(file.addresses())
-                    .withCluster(Collections.max(named.elementSet(), Comparator.comparingInt(named::count)));
+        long id = JoinedFile.clusterOfMost(dir, file.names());
+        if (id != 0) {
+            return ClientOptions.of(file.addresses()).withCluster(id);
         }
         if (running.isEmpty()) {
             throw new MeanderException(ErrorCode.UNAVAILABLE, "cannot reach the cluster: none of its servers runs");

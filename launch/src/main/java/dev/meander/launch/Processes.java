@@ -116,10 +116,14 @@ final class Processes {
         flags.addAll(file.jvmFlags);
         Process process;
         if (name.equals(GATEWAY)) {
-            List<String> args = List.of(
+            List<String> args = new ArrayList<>(List.of(
                     "--join=" + String.join(",", file.addresses()),
                     "--http=" + ports(file, name).getFirst(),
-                    "--resp=" + file.resp);
+                    "--resp=" + file.resp));
+            long cluster = JoinedFile.clusterOfMost(dir, file.names());
+            if (cluster != 0) {
+                args.add("--cluster-id=" + Long.toHexString(cluster));
+            }
             process = Jvm.start(
                     mark, !file.inStartersSession, file.gatewayPrefix, flags, GatewayProcess.class, args, log);
             file.gatewayPid = process.pid();

@@ -23,8 +23,10 @@ final class Readiness {
     static void await(Path dir, List<Starting> started, List<String> names, Duration patience) {
         started.forEach(process -> process.awaitListening(patience));
         AtomicReference<String> wrong = new AtomicReference<>("");
-        try (MeanderClient client = MeanderClient.connect(
-                ClientOptions.of(ClusterFile.read(dir).addresses()).withTimeout(Duration.ofSeconds(2)))) {
+        ClusterFile file = ClusterFile.read(dir);
+        try (MeanderClient client = MeanderClient.connect(ClientOptions.of(file.addresses())
+                .withCluster(JoinedFile.clusterOfMost(dir, file.names()))
+                .withTimeout(Duration.ofSeconds(2)))) {
             boolean serving = Starting.poll(patience, () -> {
                 started.forEach(Starting::requireAlive);
                 List<String> staying = new ArrayList<>(names);

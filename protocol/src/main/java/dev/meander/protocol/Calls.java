@@ -404,7 +404,12 @@ public final class Calls {
             boolean foreign = call.cluster != 0 && message.getCluster() != 0 && message.getCluster() != call.cluster;
             call.onReply.accept(
                     foreign
-                            ? Wire.failed(Failure.Code.NOT_SENT, address + ": this server belongs to another cluster")
+                            ? Message.newBuilder()
+                                    .setFailure(Wire.failure(
+                                                    Failure.Code.NOT_SENT,
+                                                    address + ": this server belongs to another cluster")
+                                            .toBuilder()
+                                            .setCause(Wire.OTHER_CLUSTER))
                                     .build()
                             : message);
         }

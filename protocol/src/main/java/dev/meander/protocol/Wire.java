@@ -20,6 +20,9 @@ public final class Wire {
     /** The {@code Failure.cause} of a request that came after its {@code latest_clock}. */
     public static final String LATE = "late";
 
+    /** The cause of a {@code NOT_SENT} whose address has led to a server of another cluster. */
+    public static final String OTHER_CLUSTER = "other_cluster";
+
     /** That of a read which found its link full of other answers. It passes as the client reads those. */
     public static final String LINK_FULL = "link_full";
 

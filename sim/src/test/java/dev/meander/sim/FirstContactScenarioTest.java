@@ -79,6 +79,16 @@ class FirstContactScenarioTest extends Servers {
     }
 
     @Test
+    void aClientWhoseServersAreAllReplacedSaysSo() {
+        assertFindsTheBike(early);
+        ours.forEach(Started::stop);
+        cluster("a", 3);
+        assertUnavailable(early.get("bikes", "b"), "another cluster");
+        assertUnavailable(early.search(Search.circle(10, 10, 100)), "another cluster");
+        assertUnavailable(early.put("bikes", "c", 10, 10, new byte[0]), "another cluster");
+    }
+
+    @Test
     void aClientThatIsGivenItsClusterUsesNoOther() {
         ours.forEach(Started::stop);
         cluster("a", 3);

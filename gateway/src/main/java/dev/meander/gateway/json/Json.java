@@ -98,6 +98,7 @@ public final class Json {
                     .writeBooleanProperty("serving", status.getServing())
                     .writeBooleanProperty("settled", status.getSettled())
                     .writeBooleanProperty("current", status.getCurrent())
+                    .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
             objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
             objects(json, "notices", status.getNoticesList(), notice -> problem(json, notice));

@@ -80,7 +80,11 @@ public final class ControlCall extends Operation {
                 cluster.feed.leave(address);
                 cluster.feed.refresh();
             }
-            onReply.accept(reply.getControlReply());
+            ControlReply.Builder answer = reply.getControlReply().toBuilder();
+            if (answer.hasStatus()) {
+                answer.getStatusBuilder().setCluster(reply.getCluster());
+            }
+            onReply.accept(answer.build());
             return;
         }
         Failure failure = Peers.failureOf(reply);
@@ -95,7 +99,13 @@ public final class ControlCall extends Operation {
             cluster.feed.leave(address);
         }
         if (error.code() != ErrorCode.UNAVAILABLE || nanosLeft() <= 0 || unreachable) {
-            fail(lost ? Errors.onLoop(error.code(), "cannot reach the cluster: " + failure.getMessage()) : error);
+            fail(
+                    lost
+                            ? Errors.onLoop(
+                                    error.code(),
+                                    "cannot reach the cluster: "
+                                            + cluster.feed.explain(failure).getMessage())
+                            : error);
             return;
         }
         wakeBy(Math.min(backOff(), cluster.loop.nanos() + nanosLeft() / 2));

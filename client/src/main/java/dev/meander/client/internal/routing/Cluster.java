@@ -79,10 +79,7 @@ public final class Cluster {
         for (long replica : route.range().getMembers().getVotersList()) {
             Peer peer = peers.ofReplica(replica);
             if (peer != null) {
-                replicas.add(
-                        peer.isReplaced()
-                                ? "the old disk of " + peer.name()
-                                : peer.name() + (peers.seemsAway(peer) ? " is not answering" : ""));
+                replicas.add(describe(peer));
             }
         }
         String kind = RangeKind.of(route.range()).name().toLowerCase(Locale.ROOT);
@@ -94,6 +91,15 @@ public final class Cluster {
                 Failure.Code.UNAVAILABLE,
                 kind + " range " + route.range().getId() + " is unavailable; " + known + " (" + replicas + ")"
                         + (last.isEmpty() ? "" : ": " + last));
+    }
+
+    private String describe(Peer peer) {
+        if (peer.displaced) {
+            return "the address of " + peer.name() + " belongs to another cluster";
+        }
+        return peer.isReplaced()
+                ? "the old disk of " + peer.name()
+                : peer.name() + (peers.seemsAway(peer) ? " is not answering" : "");
     }
 
     /** Pings the voters that have not been heard lately, so that {@link #reachesMajority} soon knows. */

@@ -6,6 +6,7 @@ import dev.meander.protocol.Canvass;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.MapRequest;
@@ -130,6 +131,11 @@ public final class MapFeed {
         return failure;
     }
 
+    /** The link to a server of another cluster is closed here, so that is the better reason for a call that is then lost. */
+    public Failure explain(Failure lost) {
+        return failure != null && failure.getCause().equals(Wire.OTHER_CLUSTER) ? failure : lost;
+    }
+
     /** Whether every ground and home key has a route. */
     public boolean isWhole() {
         return map.isWhole();
@@ -212,7 +218,7 @@ public final class MapFeed {
     private void received(String address, @Nullable Cursor from, Message reply) {
         busy = false;
         if (!reply.hasMapReply()) {
-            failure = Peers.failureOf(reply);
+            failure = explain(Peers.failureOf(reply));
             if (map.servers().stream().noneMatch(server -> server.getAddress().equals(address))) {
                 // A name may lead to a better server next time.
                 calls.disconnect(address);

@@ -47,6 +47,9 @@ public final class Peer {
 
     long warmthNanos;
 
+    /** The last call found a server of another cluster at its address. */
+    boolean displaced;
+
     final LoadingWindow whileLoading = new LoadingWindow();
 
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */

@@ -265,6 +265,7 @@ public final class Peers {
     }
 
     private void heard(Peer peer, FailureDetector detector, Message reply, long now) {
+        peer.displaced = reply.getFailure().getCause().equals(Wire.OTHER_CLUSTER);
         if (isLost(reply)) {
             detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
             return;
