@@ -41,9 +41,12 @@ public final class Main {
                     Stream.of(args).skip(1).limit(5).mapToInt(Integer::parseInt).toArray();
             Surge.Crowd crowd = new Surge.Crowd(numbers[2], numbers[3], numbers[4]);
             var _ = new Surge(numbers[0], numbers[1], crowd, List.of(args).subList(6, args.length), System.out).run();
-        } else if (command.matches("overload( \\d{1,6}){4}( (load:\\d+(\\.\\d+)?|pause|blip|restart|zone|timeline))+")) {
-            int[] numbers = Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
-            new Overload(numbers[0], numbers[1], numbers[2], numbers[3]).run(List.of(args).subList(5, args.length), System.out);
+        } else if (command.matches(
+                "overload( \\d{1,6}){4}( (load:\\d+(\\.\\d+)?|pause|blip|restart|zone|timeline))+")) {
+            int[] numbers =
+                    Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
+            new Overload(numbers[0], numbers[1], numbers[2], numbers[3])
+                    .run(List.of(args).subList(5, args.length), System.out);
         } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {
             Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches("grow( \\d{1,6}){2} \\d{1,12} \\d{1,3}")) {

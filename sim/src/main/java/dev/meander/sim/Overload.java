@@ -62,7 +62,9 @@ final class Overload {
         /** Up to the last second in which over 1% failed. */
         int failingSeconds() {
             int seconds = after.size();
-            while (seconds > 0 && 99 * after.get(seconds - 1).failed() <= after.get(seconds - 1).good()) {
+            while (seconds > 0
+                    && 99 * after.get(seconds - 1).failed()
+                            <= after.get(seconds - 1).good()) {
                 seconds--;
             }
             return seconds;
@@ -190,8 +192,8 @@ final class Overload {
             MessageCounts counts = new MessageCounts(cluster);
             played.add(load.offer((int) (share * capacity)));
             world.runFor(SECONDS);
-            timeline.add(
-                    new Played(played.getLast(), Maps.transformValues(counts.finish(), LongSummaryStatistics::getCount)));
+            timeline.add(new Played(
+                    played.getLast(), Maps.transformValues(counts.finish(), LongSummaryStatistics::getCount)));
         }
         return played;
     }
