@@ -41,10 +41,8 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
-import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -307,7 +305,7 @@ public final class AsyncClient implements AutoCloseable {
         return call((scope, done) -> new LayerCount(scope, null, done).start());
     }
 
-    /** How many items of all layers have no time to live. Servers before 0.4.0 count none. */
+    /** How many items of all layers have no time to live. */
     public CompletableFuture<Long> countLasting() {
         return call((scope, done) -> new TotalCount(scope, LocateReply::getLasting, done::accept).start());
     }
@@ -494,31 +492,22 @@ public final class AsyncClient implements AutoCloseable {
 
     /** For a gateway: brings its copy of the grants up to date. */
     public CompletableFuture<AccessGrants> renew(AccessGrants grants) {
-        return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
-            if (scope.cluster.feed.clusterVersion() < Protocol.SINCE_0_5) {
-                grants.learn(AccessTable.getDefaultInstance());
-                done.accept(grants);
-                return;
-            }
+        return call((scope, done) -> {
             ControlRequest renewal = grants.renewal();
             new ControlCall(scope, renewal, reply -> {
                         grants.learn(renewal, reply.getAccess());
                         done.accept(grants);
                     })
                     .resume();
-        }));
+        });
     }
 
     /** For a gateway that the control range does not answer: asks all servers for a newer copy, and waits for none. */
     public CompletableFuture<AccessGrants> compare(AccessGrants grants) {
         return call((scope, done) -> AwaitMap.forVersion(scope, () -> {
             var cluster = scope.cluster;
-            if (cluster.feed.clusterVersion() >= Protocol.SINCE_0_6) {
-                grants.compareWith(
-                        cluster.map.servers(),
-                        cluster.calls,
-                        cluster.map.failover().callNanos());
-            }
+            grants.compareWith(
+                    cluster.map.servers(), cluster.calls, cluster.map.failover().callNanos());
             done.accept(grants);
         }));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watch {
     /** Of one client. */
-    public static final int MAX_WATCHES = 16_384;
+    public static final int MAX_WATCHES = Watches.MAX_WATCHES;
 
     final WatchSpec spec;
     final @Nullable String cursor;

@@ -24,11 +24,6 @@ public final class Ids {
         return home.getFounding() != 0 ? home.getFounding() : epochOf(home.getGeneration());
     }
 
-    /** A client of 0.5.0 names only the epoch. */
-    public static boolean namesFounding(long named, RangeDescriptor home) {
-        return named == foundingOf(home) || named == epochOf(home.getGeneration());
-    }
-
     /** Of the homes that this run of a recovery founds. It is as random as the run's id, and above every epoch. */
     public static long founding(long run) {
         return 1L << 62 | run;

@@ -11,18 +11,6 @@ public enum Protocol {
     public static final String RELEASE = "0.7.0";
 
     /**
-     * The version, of both protocols, that release 0.5.0 adds. Code that runs only below it serves a cluster that is still
-     * being upgraded from 0.4.0, and is deleted when this becomes the oldest version.
-     */
-    public static final int SINCE_0_5 = 3;
-
-    /**
-     * The version, of both protocols, that release 0.6.0 adds. Code that runs only below it serves a cluster that is still
-     * being upgraded from 0.5.0, and is deleted when this becomes the oldest version.
-     */
-    public static final int SINCE_0_6 = 4;
-
-    /**
      * The version, of both protocols, that release 0.7.0 adds. Code that runs only below it serves a cluster that is still
      * being upgraded from 0.6.0, and is deleted when this becomes the oldest version.
      */

@@ -20,7 +20,6 @@ import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.AccessTable;
-import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
@@ -307,11 +306,6 @@ final class NodeHost implements Host {
     @Override
     public List<Timeline> timelines() {
         return controlState().map(state -> state.lineage().timelines()).orElse(List.of());
-    }
-
-    @Override
-    public ClockLead clockLead() {
-        return controlState().map(ControlState::clockLead).orElse(ClockLead.getDefaultInstance());
     }
 
     @Override

@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -67,11 +66,11 @@ final class Relay {
             reply.accept(Wire.failed(Failure.Code.NOT_SENT, reason));
             return;
         }
-        if (body.hasQuery() && reply.isGrant() && services.version().current() >= Protocol.SINCE_0_6) {
+        if (body.hasQuery() && reply.isGrant()) {
             body.getQueryBuilder().setForGrant(true);
         }
         Set<String> granted = reply.link().principal().layers();
-        if (body.hasWrite() && granted != null && services.version().current() >= Protocol.SINCE_0_6) {
+        if (body.hasWrite() && granted != null) {
             body.getWriteBuilder().clearGrantLayers().addAllGrantLayers(granted);
         }
         int size = CALL_BYTES + request.getSerializedSize();

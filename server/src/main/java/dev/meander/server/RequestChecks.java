@@ -2,7 +2,6 @@ package dev.meander.server;
 
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Principal;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.CallMonitor;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class RequestChecks {
     private final Services services;
     private final CallMonitor monitor;
-    private final int clockId;
     private final LargeReads largeReads;
     private final DropLog drops = new DropLog();
     private volatile long cluster;
@@ -31,7 +29,6 @@ final class RequestChecks {
         this.monitor = monitor;
         this.services = services;
         this.largeReads = new LargeReads(services.settings().heap().readsInProgress());
-        this.clockId = services.loop().random().nextInt() | 1;
     }
 
     /** Null if the request goes no further, in which case it has had any reply that it gets. */
@@ -53,7 +50,6 @@ final class RequestChecks {
                 services.clock(),
                 services.calls().causalClock(),
                 arrivedNanos,
-                link.version() < Protocol.SINCE_0_5 && request.getMachine() != 0 ? clockId : 0,
                 reply -> {
                     largeReads.leave(readBytes);
                     monitor.answered(link, request, reply, arrivedNanos);
@@ -73,14 +69,14 @@ final class RequestChecks {
         return refusal == null ? caller : null;
     }
 
-    /** The command decides what a recovery deletes, and that of 0.5.0 trusts what a home never committed. */
+    /** The command decides what a recovery deletes, so it must know all that the servers may have saved. */
     private int leastVersionFor(RecoveryRequest request) {
         boolean recovers = request.hasFence() || request.getSurvey().getSpansCount() > 0;
         if (!recovers && (request.hasSurvey() || request.hasBarrier() || request.hasVouch())) {
             // All that `snapshot` and `vouch` send.
             return 0;
         }
-        return Math.max(services.version().current(), recovers ? Protocol.SINCE_0_6 : 0);
+        return services.version().current();
     }
 
     private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own) {

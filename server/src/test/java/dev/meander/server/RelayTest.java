@@ -56,7 +56,6 @@ class RelayTest implements Loop, Network {
                 .setTimeMs(2)
                 .setNanos(3)
                 .setMachine(4)
-                .setClockId(5)
                 .setFrom("n3:1"));
 
         assertThat(far.sent)
@@ -120,7 +119,6 @@ class RelayTest implements Loop, Network {
                 Warmth.WARM,
                 services.clock(),
                 services.calls().causalClock(),
-                0,
                 0,
                 _ -> {});
         new Relay(services, this).pass(request.setRelayTo(FAR).build(), caller);

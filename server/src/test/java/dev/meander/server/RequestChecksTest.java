@@ -54,19 +54,6 @@ class RequestChecksTest implements Loop, Network {
                 .allMatch(request -> admits(2, request));
     }
 
-    @Test
-    void theLastReleaseTakesSnapshotsBeforeTheUpgradeButRecoversNothing() {
-        RecoveryRequest.Builder fence = RecoveryRequest.newBuilder().setFence(RecoveryRequest.Fence.newBuilder());
-        RecoveryRequest.Builder plan = RecoveryRequest.newBuilder();
-        plan.getSurveyBuilder().addSpansBuilder();
-
-        assertThat(admits(3, fence)).isFalse();
-        assertThat(admits(3, plan)).isFalse();
-        assertThat(admits(4, fence)).isTrue();
-        assertThat(admits(3, RecoveryRequest.newBuilder().setBarrier(BarrierRequest.newBuilder())))
-                .isTrue();
-    }
-
     private boolean admits(int version, RecoveryRequest.Builder request) {
         return requestChecks.admit(
                         new AdminLink(version, new ArrayList<>()),

@@ -524,12 +524,6 @@ class BarrierScenarioTest {
     }
 
     @Test
-    void itNeedsTheUpgrade() {
-        start(Stage.atVersion(2, 1, 3, Map.of()));
-        assertThatThrownBy(() -> script.begin(LONG_ENOUGH)).hasMessageContaining("meander upgrade");
-    }
-
-    @Test
     void aWriteThatAsksTheGroundAboutFieldsIsRefusedLikeAnyOther() {
         start(new Stage(1, 3, Map.of()));
         List<Throwable> failures = new ArrayList<>();

@@ -246,17 +246,6 @@ class BulkInsertScenarioTest {
         stage.finish();
     }
 
-    @Test
-    void aClusterOfTheLastReleaseGetsOrdinaryWrites() {
-        Stage stage = Stage.atVersion(2, 1, 3, Map.of());
-        List<Outcome> outcomes = load(stage, 20);
-        stage.cluster.await("the outcomes", 10, () -> !outcomes.isEmpty());
-
-        assertThat(outcomes).allMatch(Outcome::saved);
-        assertThat(stage.cluster.total("items_inserted_in_bulk")).isZero();
-        stage.finish();
-    }
-
     /** The entry would not fit a frame. */
     @Test
     void anInsertPaddedWithUnknownFieldsIsNotLogged() {

@@ -103,11 +103,4 @@ class CombinedStepsScenarioTest {
         heal.run();
         crowd.stage.finish();
     }
-
-    @Test
-    void nothingIsCombinedBeforeAnUpgrade() {
-        Crowd crowd = new Crowd(Stage.atVersion(2, 4, SERVERS, Map.of()));
-        assertThat(crowd.senders()).hasSizeGreaterThan(3 * SERVERS / 4);
-        crowd.finish();
-    }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Feed;
@@ -17,7 +16,6 @@ import dev.meander.client.ItemChange.Op;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.server.range.history.HistoryLog;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -36,7 +34,6 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.testkit.KnownIssue;
-import dev.meander.wire.HistoryCoverage;
 import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -435,18 +432,6 @@ class FeedScenarioTest {
         assertThatThrownBy(() -> call(stage, lagging)).hasMessageContaining("no server has the history");
     }
 
-    /** 0.5.0 may still come back, and add replicas of which it saves no tenure. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void theSavedTenuresCountAsAllOnlyAfterTheUpgrade(int version) throws InvalidProtocolBufferException {
-        Stage stage = Stage.atVersion(version, 31, 3, Map.of());
-        stage.world.runFor(SECONDS);
-
-        byte[] saved = stage.cluster.machines.getLast().drive.image.records().get(HistoryLog.COVERAGE_RECORD);
-
-        assertThat(HistoryCoverage.parseFrom(saved).getExplicit()).isEqualTo(version == 4);
-    }
-
     @Test
     void aLayerIsRecordedOnlyWhileItIsReadAndNoCursorPassesTheTimeBetween() {
         Stage stage = twoCities(4, 3, Map.of("history.retention-ms", "5000"));
@@ -610,14 +595,12 @@ class FeedScenarioTest {
 
     @Test
     void aRecoveryOfRestoredDisksEndsALaterCursor() {
-        assertThat(followPastARestore(4, 20 * SECONDS).catchUp()).hasMessageContaining("recovered since");
+        assertThat(followPastARestore(20 * SECONDS).catchUp()).hasMessageContaining("recovered since");
     }
 
-    /** Before version 4, only their timelines tell. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void soDoRestoredDisksThatNeedNoRecovery(int version) {
-        assertThat(followPastARestore(version, 0).catchUp()).hasMessageContaining("restored");
+    @Test
+    void soDoRestoredDisksThatNeedNoRecovery() {
+        assertThat(followPastARestore(0).catchUp()).hasMessageContaining("restored");
     }
 
     @ParameterizedTest
@@ -639,10 +622,7 @@ class FeedScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 200 * SECONDS})
     void andACursorFromWithinTheBarrierThatIsAheadOfTheRestoredClocks(long absentNanos) {
-        List.of(3, 4).forEach(version -> getAheadWithinABarrier(Stage.atVersion(version, 1, 3, Map.of()), absentNanos));
-    }
-
-    private static void getAheadWithinABarrier(Stage stage, long absentNanos) {
+        Stage stage = new Stage(1, 3, Map.of());
         Follower follower = follow(stage, false);
         new BarrierCommands(stage.cluster).begin(200);
         assertThat(follower.catchUp()).isNull();
@@ -727,8 +707,8 @@ class FeedScenarioTest {
     }
 
     @Test
-    void aCursorThatIsAheadOfTheRestoredClocksExpiresBeforeTheUpgradeToo() {
-        Stage stage = Stage.atVersion(3, 35, 3, Map.of());
+    void aCursorThatIsAheadOfTheRestoredClocksExpires() {
+        Stage stage = new Stage(35, 3, Map.of());
         Follower follower = follow(stage, false);
         Map<Machine, DiskImage> copies = copyDisks(stage, 0);
         restartAll(stage);
@@ -738,19 +718,6 @@ class FeedScenarioTest {
         restore(stage, copies);
 
         assertThat(follower.catchUp()).hasMessageContaining("restored");
-    }
-
-    @Test
-    void soShouldOneThatIsBehindThem() {
-        Stage stage = Stage.atVersion(3, 35, 3, Map.of());
-        Follower follower = follow(stage, false);
-        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
-        stage.put(bike(1), PARIS);
-        assertThat(follower.catchUp()).isNull();
-
-        restore(stage, copies);
-
-        KnownIssue.shows("not to be null", () -> assertThat(follower.catchUp()).hasMessageContaining("restored"));
     }
 
     /** The later of two records is in the copies, and the earlier is not, since its range was slow to log it. */
@@ -907,16 +874,6 @@ class FeedScenarioTest {
                         .isEmpty());
     }
 
-    @Test
-    void aClusterThatIsNotUpgradedSaysSo() {
-        Stage stage = Stage.atVersion(2, 11, 3, Map.of());
-        long began = stage.world.now();
-
-        assertThatThrownBy(() -> call(stage, BIKES))
-                .hasRootCauseMessage("the change feed needs `meander upgrade` first");
-        assertThat(stage.world.now() - began).isLessThan(SECONDS / 2);
-    }
-
     private static Stage twoCities(long seed, int servers, Map<String, String> settings) {
         Stage stage = new Stage(seed, servers, settings);
         stage.cluster.history.unfoldMostWrites();
@@ -926,8 +883,8 @@ class FeedScenarioTest {
     }
 
     /** It has been given a put that the restore has undone. The disks were copied so far apart. */
-    private static Follower followPastARestore(int version, long apartNanos) {
-        Stage stage = Stage.atVersion(version, 1, 3, Map.of());
+    private static Follower followPastARestore(long apartNanos) {
+        Stage stage = new Stage(1, 3, Map.of());
         Follower follower = follow(stage, false);
         Map<Machine, DiskImage> copies = copyDisks(stage, apartNanos, () -> {});
         stage.put(bike(0), PARIS);

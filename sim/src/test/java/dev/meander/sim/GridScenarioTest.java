@@ -138,15 +138,6 @@ class GridScenarioTest {
         assertThat(searches).isNotEmpty();
     }
 
-    @Test
-    void andBeforeTheUpgrade() {
-        Stage stage = fiveRanges(Stage.atVersion(2, 10, 3, Map.of()));
-        keepMoving(stage, SECONDS, 20 * MILLIS);
-        stage.world.runFor(100 * MILLIS);
-
-        assertThat(counts(stage, EUROPE).join()).containsExactly(BIKES / 2L, BIKES / 2L);
-    }
-
     private static Stage fiveRanges(Stage stage) {
         List<Long> cells = Stream.of(PARIS, ORLY, ROME, OSTIA, SYDNEY)
                 .map(Point::cell)

@@ -34,18 +34,6 @@ class RemovalMarksScenarioTest {
         }
     }
 
-    /** A server may still go back to 0.4.0, whose first checkpoint drops the absorbers. */
-    @Test
-    void marksStayUntilTheUpgrade() {
-        stage = Stage.atVersion(2, 1, 3, Map.of());
-        cluster = stage.cluster;
-        stage.split(BORDER);
-        long right = merge(BORDER);
-        stage.world.runFor(2 * SECONDS);
-
-        assertThat(cluster.machines).allMatch(machine -> hasMark(machine, right));
-    }
-
     /** It starts alone, so no gossip tells it of the merge. */
     @Test
     void aServerWithoutTheMarkOrTheAbsorberStillRefusesTheAbsorbedRange() {

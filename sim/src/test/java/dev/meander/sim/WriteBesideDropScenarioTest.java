@@ -7,21 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
-import dev.meander.protocol.Protocol;
 import dev.meander.sim.load.SimClient;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** A busy home lets writes wait for their entry, and a whole drop can pass one that has already read its item. */
 class WriteBesideDropScenarioTest {
     private static final Write UPSERT = Write.patch("gates", "g").at(1, 2).upsert();
 
-    @ParameterizedTest
-    @ValueSource(ints = {Protocol.SINCE_0_6 - 1, Protocol.SINCE_0_6})
-    void anAddDoesNotBringBackADroppedSum(int version) {
-        Stage stage = Stage.atVersion(version, 1, 3, Map.of("replication.pace-us", "100000"));
+    @Test
+    void anAddDoesNotBringBackADroppedSum() {
+        Stage stage = new Stage(1, 3, Map.of("replication.pace-us", "100000"));
         // Writes wait only where the entries of many ranges overlap.
         for (int i = 0; i < 30; i++) {
             stage.split(Stage.bike(i).stored().homeKey());

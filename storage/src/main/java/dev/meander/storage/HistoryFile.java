@@ -126,7 +126,7 @@ final class HistoryFile {
             writeDurably(List.of(new HistoryEdit.Append(saved.offset(), page)));
         }
         Files.delete(pageCopy);
-        Durable.entry(pageCopy); // 0.5.0 would append to the page, and leave the copy.
+        Durable.entry(pageCopy);
     }
 
     private void writeDurably(List<HistoryEdit.Append> appends) throws IOException {

@@ -69,7 +69,7 @@ public final class BulkLoad {
         Route route = scope.cluster.map.route(key);
         Peer peer =
                 route == null ? null : new LeaderSearch(scope.cluster.peers).next(route, scope.cluster.loop.nanos());
-        if (peer != null && peer.isUpgraded()) {
+        if (peer != null && peer.hasReplied()) {
             send(scope, scope.cluster.peers.stamps.clockOf(peer), done);
             return;
         }

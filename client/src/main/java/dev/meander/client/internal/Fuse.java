@@ -77,11 +77,6 @@ final class Fuse implements Loop {
     }
 
     @Override
-    public int machine() {
-        return loop.machine();
-    }
-
-    @Override
     public long wallMicros() {
         return loop.wallMicros();
     }

@@ -1,7 +1,6 @@
 package dev.meander.server.cluster;
 
 import dev.meander.protocol.AccessGrants;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Report;
@@ -34,7 +33,7 @@ final class AccessFollower {
 
     void tick() {
         host.saveGrantsRevision(grants.revision());
-        if (host.loop().nanos() >= compareNanos && host.version().current() >= Protocol.SINCE_0_6) {
+        if (host.loop().nanos() >= compareNanos) {
             putOffComparing();
             grants.compareWith(gossip.peers(), host.calls(), Timing.SILENCE);
         }
@@ -47,7 +46,7 @@ final class AccessFollower {
     void heard(ReportReply reply) {
         Long id = grants.id();
         if (id == null && reply.getAccessId() == 0) {
-            // There has never been a grant. A leader of 0.4.0 says the same, and could not be asked.
+            // There has never been a grant.
             grants.learn(AccessTable.getDefaultInstance());
         } else if (Objects.equals(id, reply.getAccessId())) {
             putOffComparing();

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
@@ -76,9 +75,7 @@ final class AccessKeeper {
     /** Of the table after so many more changes. A recovery leaves an empty one, and raises the epoch. */
     private long revision(int changes) {
         long epoch = Ids.epochOf(requireNonNull(host.map().route(Key.CONTROL)).generation());
-        return host.version().current() < Protocol.SINCE_0_6
-                ? 0
-                : Math.max(host.accessTable().getRevision(), epoch << CHANGE_BITS) + changes;
+        return Math.max(host.accessTable().getRevision(), epoch << CHANGE_BITS) + changes;
     }
 
     private AccessReply.Builder table(AccessRequest request) {

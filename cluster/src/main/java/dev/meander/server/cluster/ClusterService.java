@@ -5,7 +5,6 @@ import static dev.meander.server.cluster.Replies.failed;
 
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Link;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.config.Setting;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.ControlRequest;
@@ -96,8 +95,6 @@ public final class ClusterService {
         };
         if (host.cluster() == 0) {
             reply.accept(failed(Failure.Code.UNAVAILABLE, host.self().getName() + " has not joined a cluster yet"));
-        } else if (request.hasAccess() && host.version().current() < Protocol.SINCE_0_5) {
-            reply.accept(failed(Failure.Code.INVALID, "grants need cluster version 3; run `meander upgrade`"));
         } else if (request.getAccess().hasReplacement() && !link.isAuthenticated()) {
             reply.accept(failed(Failure.Code.INVALID, "a cluster without credentials could enforce no grant"));
         } else if (request.getAccess().hasNewerThan()) {

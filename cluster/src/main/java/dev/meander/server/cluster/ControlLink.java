@@ -79,7 +79,6 @@ final class ControlLink implements Detour.Traveller {
                                 .setControl(ControlRequest.newBuilder().setJoin(greeting)),
                         Timing.CALL,
                         reply -> {
-                            // A server of 0.4.0 gives no age, and so is tried.
                             long sentNanos = askedNanos
                                     - reply.getControlReply().getJoin().getAnsweredCallAgeMs() * Timing.MILLI;
                             if (reply.hasControlReply() && sentNanos - delayNanos > owedNanos) {

@@ -7,7 +7,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.placement.Forecast;
 import dev.meander.placement.Policy;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Versions;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.range.history.Lineage;
@@ -155,10 +154,6 @@ final class Controller {
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())
                 .setServersUp(Math.max(1, roster.up()));
-        if (host.version().current() < Protocol.SINCE_0_5) {
-            // A server of 0.4.0 saves the time only when it is told this.
-            reply.setLead(host.clockLead());
-        }
         Server listed = roster.get(report.getServer().getId());
         if (listed != null) {
             reply.setServer(listed);
@@ -172,10 +167,7 @@ final class Controller {
         long rise = host.loop().random().nextLong(1, Lineage.MAX_RISE);
         maker = maker == 0 ? rise : maker;
         host.propose(
-                Command.newBuilder()
-                        .setTimeline(wanted.toBuilder()
-                                .setId(rise)
-                                .setMaker(host.version().current() < Protocol.SINCE_0_6 ? 0 : maker)),
+                Command.newBuilder().setTimeline(wanted.toBuilder().setId(rise).setMaker(maker)),
                 applied -> reply.accept(
                         applied
                                 ? answered(ControlReply.newBuilder()

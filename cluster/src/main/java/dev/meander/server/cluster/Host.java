@@ -9,7 +9,6 @@ import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.AccessTable;
-import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
@@ -118,9 +117,6 @@ public interface Host {
 
     /** Replicated like the roster. It has no cells while none is expected. */
     ExpectedImport expectedImport();
-
-    /** Replicated like the roster. */
-    ClockLead clockLead();
 
     /** Replicated like the roster. */
     List<Timeline> timelines();

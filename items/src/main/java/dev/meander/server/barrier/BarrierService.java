@@ -2,7 +2,6 @@ package dev.meander.server.barrier;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -59,8 +58,6 @@ public final class BarrierService {
     public void handle(BarrierRequest request, Consumer<Message.Builder> reply) {
         if (request.getCluster() != replicas.persistence().cluster()) {
             reply.accept(Wire.failed(Failure.Code.MISROUTED, "this server is not in that cluster"));
-        } else if (services.version().current() < Protocol.SINCE_0_5) {
-            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "a barrier needs `meander upgrade` first"));
         } else {
             if (request.getStep() == Step.PAUSE || request.getStep() == Step.MARK) {
                 hasRunSince(request.getId());

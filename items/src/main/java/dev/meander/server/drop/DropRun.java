@@ -11,7 +11,6 @@ import com.google.common.collect.Lists;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Cut;
@@ -213,7 +212,7 @@ final class DropRun {
     private void saveProgress() {
         Runnable again = () -> rounds.after(SAVE_NANOS, this::saveProgress);
         long steps = rounds.steps;
-        if (present == ASK || steps == savedSteps || services.version().current() < Protocol.SINCE_0_6) {
+        if (present == ASK || steps == savedSteps) {
             again.run();
             return;
         }

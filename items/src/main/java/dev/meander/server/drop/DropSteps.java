@@ -3,7 +3,6 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.geo.Key;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -96,9 +95,7 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             answer.accept(known);
             return;
         }
-        boolean leavesRows = step.getKind() == DropStep.Kind.CLEAR
-                && step.getRun() != 0
-                && services.version().current() >= Protocol.SINCE_0_6;
+        boolean leavesRows = step.getKind() == DropStep.Kind.CLEAR && step.getRun() != 0;
         Command command = Command.newBuilder()
                 .setDrop(step.toBuilder().setClock(services.clock().now()).setLeavesRows(leavesRows))
                 .build();

@@ -3,7 +3,6 @@ package dev.meander.server.drop;
 import static java.util.Objects.requireNonNull;
 
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.home.state.HomeState;
@@ -57,8 +56,9 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
         return services.clock().admitsStamp(drop.getStamp()) || drop.getStamp() <= nextStamp();
     }
 
+    /** False only in the simulator, which makes the states that a folder of 0.4.0 may hold: see {@link Version2Drops}. */
     boolean isUpgraded() {
-        return services.version().current() >= Protocol.SINCE_0_5;
+        return services.version().current() > 2;
     }
 
     @Nullable

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Runs the drops that were named at cluster version 2, with the steps that 0.4.0 knows. No such drop begins after the
- * upgrade. This class, {@link Version2Run}, {@link Reservations} and {@code home.Version2Cuts} go with that version.
+ * Finishes the drops that a folder of 0.4.0 may have under way, which were named at cluster version 2. No such drop begins
+ * any more.
  *
  * <p>Such a drop closes nothing. Each home logs a cut of its own, the ground is told all of them, and the homes clear.
  * The layer's own home cuts and clears <em>first</em>, and a home whose cut stays uncleared asks it for a new run.

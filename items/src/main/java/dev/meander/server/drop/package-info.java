@@ -33,6 +33,6 @@
  *       cut has deleted nothing, and is called off, since it may have ended in history that is lost.
  * </ul>
  *
- * <p>{@link dev.meander.server.drop.Version2Drops} runs the drops that begin before the cluster is upgraded from 0.4.0.
+ * <p>{@link dev.meander.server.drop.Version2Drops} finishes the drops that a folder of 0.4.0 has under way.
  */
 package dev.meander.server.drop;

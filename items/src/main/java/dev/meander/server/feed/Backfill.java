@@ -8,7 +8,6 @@ import com.google.common.collect.Sets;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -126,7 +125,7 @@ final class Backfill {
                             .filter(gap -> gap.after() == first.after() && sourceOf(gap) == source)
                             .sorted(Comparator.comparing(gap -> gap.span().start()))
                             .toList());
-        } else if (layers != 0 && owing.isEmpty() && services.version().current() >= Protocol.SINCE_0_6) {
+        } else if (layers != 0 && owing.isEmpty()) {
             layers = 0;
             gaps = findGaps(layers);
             next();

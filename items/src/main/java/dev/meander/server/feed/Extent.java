@@ -6,7 +6,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.SpanSums;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -74,11 +73,7 @@ final class Extent {
                 addLed(span);
             }
         }
-        if (services.version().current() < Protocol.SINCE_0_6) {
-            reply.clearLastRecord();
-        } else {
-            reached.setExpires(true);
-        }
+        reached.setExpires(true);
         if (request.getSumSeed() == 0) {
             reply.addAllHints(hints);
         } else {

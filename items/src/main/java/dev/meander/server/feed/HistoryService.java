@@ -2,7 +2,6 @@ package dev.meander.server.feed;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
@@ -61,9 +60,7 @@ public final class HistoryService {
     }
 
     public void handle(HistoryRequest request, Caller reply) {
-        if (services.version().current() < Protocol.SINCE_0_5) {
-            reply.accept(Wire.failed(Failure.Code.READ_FAILED, "the change feed needs `meander upgrade` first"));
-        } else if (!isWellFormed(request)) {
+        if (!isWellFormed(request)) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "the request for the history is malformed"));
         } else if (request.getWaitMs() != 0) {
             waiters.add(request, reply);

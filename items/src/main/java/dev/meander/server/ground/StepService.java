@@ -7,7 +7,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.ServerStage;
@@ -106,9 +105,7 @@ public final class StepService {
                     Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
             return;
         }
-        if (services.version().current() >= Protocol.SINCE_0_6) {
-            services.clusterTime().saw(request);
-        }
+        services.clusterTime().saw(request);
         Gathering gathering = byRange.get(range);
         if (gathering == null || gathering.bytes >= FULL_BYTES) {
             gathering = gather(range);

@@ -47,9 +47,6 @@ public final class Queries {
     /** By range; see {@link #outageOf}. */
     private volatile Map<Long, String> outages = Map.of();
 
-    /** Whether a new read link would start a thread. */
-    private volatile boolean hasSpareThreads;
-
     private volatile boolean confirmed;
 
     public Queries(Services services, Replicas replicas) {
@@ -69,7 +66,6 @@ public final class Queries {
         }
         ReadLog log = new ReadLog();
         logs.add(log);
-        hasSpareThreads = logs.size() <= services.settings().queryThreads();
         ReadQueue queue = new ReadQueue(
                 thread,
                 services.counters(),
@@ -78,37 +74,35 @@ public final class Queries {
         queues.add(queue);
         Runnable wake = () -> thread.execute(queue::unpark);
         BackgroundQueue polygons = new BackgroundQueue(thread);
-        return new QueryService(
-                services, replicas, queue, polygons, log, () -> hasSpareThreads, new QueryService.Help() {
-                    @Override
-                    public Ping testimony() {
-                        return Ping.newBuilder()
-                                .setWitness(confirmed ? services.node() : 0)
-                                .setToken(WitnessTokens.token(
-                                        replicas.rollback.boot(),
-                                        services.tokens().startsMet()))
-                                .build();
-                    }
+        return new QueryService(services, replicas, queue, polygons, log, new QueryService.Help() {
+            @Override
+            public Ping testimony() {
+                return Ping.newBuilder()
+                        .setWitness(confirmed ? services.node() : 0)
+                        .setToken(WitnessTokens.token(
+                                replicas.rollback.boot(), services.tokens().startsMet()))
+                        .build();
+            }
 
-                    @Override
-                    public @Nullable String whyUnleased(@Nullable Replica replica) {
-                        return replica == null ? null : outages.get(replica.id());
-                    }
+            @Override
+            public @Nullable String whyUnleased(@Nullable Replica replica) {
+                return replica == null ? null : outages.get(replica.id());
+            }
 
-                    @Override
-                    public void renew(List<Replica> ranges, long afterNanos) {
-                        services.loop().execute(() -> prepare(ranges, afterNanos, wake));
-                    }
+            @Override
+            public void renew(List<Replica> ranges, long afterNanos) {
+                services.loop().execute(() -> prepare(ranges, afterNanos, wake));
+            }
 
-                    @Override
-                    public void fetch(List<HeldRanges.Wanted> wanted, Read read) {
-                        services.loop().execute(() -> {
-                            if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
-                                thread.execute(() -> queue.turnAway(read));
-                            }
-                        });
+            @Override
+            public void fetch(List<HeldRanges.Wanted> wanted, Read read) {
+                services.loop().execute(() -> {
+                    if (!read(wanted, () -> thread.execute(() -> queue.resume(read)))) {
+                        thread.execute(() -> queue.turnAway(read));
                     }
                 });
+            }
+        });
     }
 
     public void tick() {

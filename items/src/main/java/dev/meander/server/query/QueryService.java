@@ -35,7 +35,6 @@ import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
@@ -48,9 +47,6 @@ public final class QueryService {
     private static final double MICROS_PER_BYTE = 0.001;
     /** A search that took longer was paused, and its range is no hotter for that. */
     private static final double MAX_SEARCH_MICROS = 2000;
-
-    /** In percent of a thread. The socket takes about a quarter as much again. */
-    private static final int BUSY_LOAD = 50;
 
     private static final int MAX_FETCH_BYTES = 1 << 20;
 
@@ -92,24 +88,16 @@ public final class QueryService {
     private final ReadQueue queue;
     private final BackgroundQueue polygons;
     private final ReadLog log;
-    private final BooleanSupplier hasSpareThreads;
     private final Help help;
     private final Searcher searcher = new Searcher();
 
     QueryService(
-            Services services,
-            Replicas replicas,
-            ReadQueue queue,
-            BackgroundQueue polygons,
-            ReadLog log,
-            BooleanSupplier hasSpareThreads,
-            Help help) {
+            Services services, Replicas replicas, ReadQueue queue, BackgroundQueue polygons, ReadLog log, Help help) {
         this.services = services;
         this.replicas = replicas;
         this.queue = queue;
         this.polygons = polygons;
         this.log = log;
-        this.hasSpareThreads = hasSpareThreads;
         this.help = help;
     }
 
@@ -316,11 +304,7 @@ public final class QueryService {
         ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
-        return services.clusterTime()
-                .tell(Message.newBuilder())
-                .setNanos(nowNanos)
-                .setQueryReply(reply.setLoad(queue.load())
-                        .setLinkIsBusy(queue.load() > BUSY_LOAD && hasSpareThreads.getAsBoolean()));
+        return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
     }
 
     /** A nearest search begins with small reads. One that names its ground is past that, and reads a page's worth like any other. */

@@ -3,7 +3,6 @@ package dev.meander.server.restore;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -66,8 +65,6 @@ public record RestoreService(Services services, Replicas replicas) {
         if (!Span.GROUND.contains(key) && !Span.HOMES.contains(key)) {
             return Wire.failure(Failure.Code.INVALID, "a restore begins on the ground and in the homes");
         }
-        return services.version().current() < Protocol.SINCE_0_5
-                ? Wire.failure(Failure.Code.CONFLICT, "a restore needs `meander upgrade` first")
-                : RestoreFence.whyUnfit(number, services);
+        return RestoreFence.whyUnfit(number, services);
     }
 }

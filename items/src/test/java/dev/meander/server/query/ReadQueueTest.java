@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller = new Caller(host, 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, 0, _ -> {});
+    private final Caller caller = new Caller(host, 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, _ -> {});
     private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
@@ -154,7 +154,7 @@ class ReadQueueTest {
         queue.submit(
                 1,
                 read("small", 20),
-                new Caller(new Host(), 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, 0, _ -> {}));
+                new Caller(new Host(), 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, _ -> {}));
         host.pass();
         assertThat(events).contains("small");
         KnownIssue.shows(
@@ -180,7 +180,7 @@ class ReadQueueTest {
         queue.submit(
                 1,
                 read("calm", 20),
-                new Caller(new Host(), 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, 0, _ -> {}));
+                new Caller(new Host(), 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, _ -> {}));
         for (int i = 0; i < 10_000; i++) {
             host.pass();
         }
@@ -194,9 +194,7 @@ class ReadQueueTest {
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
         queue.submit(
-                2,
-                read("other", 20),
-                new Caller(host, 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, 0, _ -> {}));
+                2, read("other", 20), new Caller(host, 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, _ -> {}));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");

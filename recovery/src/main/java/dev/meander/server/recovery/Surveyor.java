@@ -8,7 +8,6 @@ import com.google.common.primitives.Ints;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -61,11 +60,7 @@ final class Surveyor {
             Survey.Builder survey = describeServer(request.getWithServers(), spans);
             List<Found> copies = new ArrayList<>();
             for (Replica replica : replicas.all()) {
-                Found found = describe(
-                        replicas.record(replica),
-                        CopySource.of(replicas),
-                        spans,
-                        services.version().current());
+                Found found = describe(replicas.record(replica), CopySource.of(replicas), spans);
                 found.copy
                         .setCluster(host.cluster())
                         .setLeading(leading.contains(replica.id()) && !replica.isQuarantined() && !isOvertaken(replica))
@@ -238,7 +233,7 @@ final class Surveyor {
                 survey.addRestoredFolders(folder);
             }
             for (ReplicaRecord record : saved.replicas()) {
-                Found found = describe(record, copySource, spans, saved.node().getVersion());
+                Found found = describe(record, copySource, spans);
                 if (found.copy.getPartsCount() > 0) {
                     found.copy.setFolder(folder).setCluster(cluster);
                     copies.add(found);
@@ -256,23 +251,22 @@ final class Surveyor {
         survey.addAllUnreadable(listing.unreadable());
     }
 
-    private Found describe(ReplicaRecord record, CopySource copySource, SpanSet spans, int version) {
+    private Found describe(ReplicaRecord record, CopySource copySource, SpanSet spans) {
         RaftState log = record.getRaft();
         Copy.Builder copy = Copy.newBuilder()
                 .setNode(services.node())
                 .setReplica(record.getReplica())
                 .setRange(record.getRange())
                 .setItems(record.getMeta().getItems())
-                .setTerm(version >= Protocol.SINCE_0_6 ? log.getTerm() : 0)
+                .setTerm(log.getTerm())
+                .setAppliedTerm(log.getBaseTerm())
+                .setAppliedIndex(log.getBaseIndex())
                 .setLastIndex(log.getBaseIndex() + log.getEntriesCount())
                 .setLastTerm(
                         log.getEntriesCount() == 0
                                 ? log.getBaseTerm()
                                 : log.getEntriesList().getLast().getTerm())
                 .setGeneration(record.getRange().getGeneration());
-        if (version >= Protocol.SINCE_0_6) {
-            copy.setAppliedTerm(log.getBaseTerm()).setAppliedIndex(log.getBaseIndex());
-        }
         Found found = new Found(copy, record, copySource);
         if (spans.isEmpty()) {
             return found;

@@ -12,8 +12,6 @@ import java.util.function.Consumer;
  * Whoever waits for the reply to one request.
  *
  * @param arrivedNanos this server's monotonic clock when the request came
- * @param clockId names that clock to a client from before {@link dev.meander.protocol.Protocol#SINCE_0_5}, which times
- *     its searches by it; 0 for any other caller
  * @param onSent is given the reply
  */
 public record Caller(
@@ -25,7 +23,6 @@ public record Caller(
         VersionClock clock,
         CausalClock causalClock,
         long arrivedNanos,
-        int clockId,
         Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
     @SuppressWarnings("ReferenceEquality") // the very same connection
@@ -45,7 +42,6 @@ public record Caller(
 
     @Override
     public void accept(Message.Builder reply) {
-        reply.setClockId(clockId).setNanos(clockId == 0 ? 0 : Math.max(arrivedNanos, reply.getNanos()));
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
         if (reply.getRelayTo() == 0) {

@@ -9,7 +9,6 @@ import dev.meander.placement.Policy;
 import dev.meander.placement.Traffic;
 import dev.meander.protocol.Failover;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.range.core.Replica;
@@ -206,7 +205,7 @@ public final class LoadEstimator {
 
     /** With fewer servers, one longer rest is quicker than a rest at the home and another at its group's sender. */
     public boolean combinesSteps() {
-        return services.map().serverCount() > 2 * GROUPS && services.version().current() >= Protocol.SINCE_0_5;
+        return services.map().serverCount() > 2 * GROUPS;
     }
 
     /** Whether it has far more than its share of this server's work. Load that rises everywhere makes no crowd. */

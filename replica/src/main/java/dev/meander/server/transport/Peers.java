@@ -3,7 +3,6 @@ package dev.meander.server.transport;
 import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Median;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
@@ -357,11 +356,6 @@ public final class Peers {
                             address,
                             Message.newBuilder()
                                     .setClock(services.clock().now())
-                                    // Without it, a server of 0.4.0 would slow the reads of clients beside it.
-                                    .setMachine(
-                                            services.version().current() < Protocol.SINCE_0_5
-                                                    ? services.loop().machine()
-                                                    : 0)
                                     .setPeer(batch));
         }
     }

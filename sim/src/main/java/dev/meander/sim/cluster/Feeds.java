@@ -5,7 +5,6 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.config.Setting;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Clause;
@@ -94,10 +93,6 @@ public final class Feeds {
 
     /** Each must get the rest of its changes, and those must leave the items that an export gives. */
     public void finish() {
-        if (cluster.running().stream()
-                .allMatch(machine -> machine.host().version().current() < Protocol.SINCE_0_5)) {
-            return;
-        }
         for (Follower follower : followers) {
             MeanderException error = follower.catchUp();
             if (error == null) {

@@ -5,7 +5,6 @@ import static dev.meander.sim.world.World.SECONDS;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.ClusterQuorum;
 import dev.meander.sim.world.Violation;
@@ -43,8 +42,6 @@ final class SiteOutage {
                         && cluster.ranges(Span.ALL).stream().allMatch(RestCheck::isSteady));
         List<Machine> all = new ArrayList<>(cluster.running());
         Collections.shuffle(all, world.random());
-        boolean upgraded =
-                all.stream().allMatch(machine -> machine.host().version().current() >= Protocol.SINCE_0_5);
         Map<Machine, Long> ids = new HashMap<>();
         all.forEach(machine -> ids.put(machine, machine.host().self().getId()));
         long gapNanos = world.chance(0.5) ? 0 : world.between(1, 2 * SECONDS);
@@ -75,7 +72,7 @@ final class SiteOutage {
         }
         boolean countAnEmptiedServer = !quorum.with(savedHolders(ids)).isMetBy(node -> !dead.contains(node));
         world.trace(() -> "these stay dead: " + dead);
-        boolean unaided = upgraded && gapNanos == 0 && areFew(dead, quorum, zones);
+        boolean unaided = gapNanos == 0 && areFew(dead, quorum, zones);
         try {
             awaitService(unaided);
         } catch (Violation failure) {

@@ -15,7 +15,6 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.HistoryRecord.Kind;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
@@ -88,10 +87,6 @@ public final class GridCount {
 
     private void estimate() {
         endWait();
-        if (scope.cluster.feed.clusterVersion() < Protocol.SINCE_0_5) {
-            giveUp();
-            return;
-        }
         long many = Math.max(1, scope.options.pageBytes() / ROW_BYTES);
         new GridRead(scope, search, new Grid(scope, 0), many, estimate -> {
                     if (estimate.rows() < many) {

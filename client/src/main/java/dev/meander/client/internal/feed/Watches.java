@@ -3,7 +3,6 @@ package dev.meander.client.internal.feed;
 import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
-import dev.meander.client.Watch;
 import dev.meander.client.WatchPage;
 import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Errors;
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The watches of one client: starts each, and finds it a reader to share. On one loop. */
 public final class Watches implements SharedReader.Pool {
+    public static final int MAX_WATCHES = 16_384;
+
     /** A start takes two or three requests for the history, of which a server works on 5,000 a second. */
     private static final long START_NANOS = 1_000_000;
 
@@ -46,8 +47,8 @@ public final class Watches implements SharedReader.Pool {
             scope.fail(e);
             return;
         }
-        if (count == Watch.MAX_WATCHES) {
-            scope.fail(Errors.onLoop(ErrorCode.OVERLOADED, "there are " + Watch.MAX_WATCHES + " watches here already"));
+        if (count == MAX_WATCHES) {
+            scope.fail(Errors.onLoop(ErrorCode.OVERLOADED, "there are " + MAX_WATCHES + " watches here already"));
         }
         if (scope.hasEnded()) {
             return;

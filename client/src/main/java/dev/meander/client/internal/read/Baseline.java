@@ -1,6 +1,5 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -46,21 +45,13 @@ final class Baseline {
 
     /** No layers means all. */
     static void take(Scope scope, Set<String> layers, Consumer<Baseline> then) {
-        if (layers.isEmpty()) {
-            tour(scope, layers, then);
-        } else {
-            AwaitMap.forVersion(scope, () -> tour(scope, layers, then));
-        }
-    }
-
-    private static void tour(Scope scope, Set<String> layers, Consumer<Baseline> then) {
         SortedMap<Key, Home> settled = new TreeMap<>();
         long[] items = {0, 0};
         SpanSet holding = new SpanSet(layers.isEmpty() ? List.of(Span.HOMES) : List.of());
         LocateRequest question = LocateRequest.newBuilder()
                 .setCountItems(true)
                 .setCountLayers(!layers.isEmpty())
-                .addAllOnlyLayers(HomeWalk.toName(scope, layers))
+                .addAllOnlyLayers(HomeWalk.toName(layers))
                 .build();
         new HomeTour(
                         scope,

@@ -9,7 +9,6 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Fetched;
@@ -77,7 +76,7 @@ final class HomeWalk {
             Runnable onEnd) {
         this.scope = scope;
         this.baseline = baseline;
-        this.layers = toName(scope, layers);
+        this.layers = toName(layers);
         this.walked = walked;
         this.wanted = wanted;
         baseline.wantedIn(homes).stream()
@@ -231,9 +230,7 @@ final class HomeWalk {
     }
 
     /** The layers, or none if a request to a home cannot name them. */
-    static Set<String> toName(Scope scope, Set<String> layers) {
-        return layers.size() <= RequestLimits.MAX_LAYERS && scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_5
-                ? layers
-                : Set.of();
+    static Set<String> toName(Set<String> layers) {
+        return layers.size() <= RequestLimits.MAX_LAYERS ? layers : Set.of();
     }
 }

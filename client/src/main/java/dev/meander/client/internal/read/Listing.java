@@ -4,12 +4,10 @@ import dev.meander.client.Item;
 import dev.meander.client.ItemPage;
 import dev.meander.client.MeanderException;
 import dev.meander.client.ReadResult;
-import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
@@ -74,16 +72,16 @@ public final class Listing {
     }
 
     public void start() {
-        AwaitMap.forVersion(scope, () -> list(start));
+        list(start);
     }
 
     private void list(ListCursor cursor) {
-        LocateRequest.Builder request =
-                LocateRequest.newBuilder().setFrom(Wire.of(cursor.from())).setAfter(cursor.after());
-        if (scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_5) {
-            // One more shows where the next page starts.
-            request.addOnlyLayers(layer).setLimit(limit + 1 - names.size());
-        }
+        // One more shows where the next page starts.
+        LocateRequest.Builder request = LocateRequest.newBuilder()
+                .setFrom(Wire.of(cursor.from()))
+                .setAfter(cursor.after())
+                .addOnlyLayers(layer)
+                .setLimit(limit + 1 - names.size());
         new Locate(scope, cursor.from(), request.build(), reply -> listed(cursor, reply)).resume();
     }
 

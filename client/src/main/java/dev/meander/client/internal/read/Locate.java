@@ -10,7 +10,6 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Peers;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateReply;
@@ -102,9 +101,7 @@ public final class Locate extends Operation {
             if (request.hasInsert() && mayHaveTakenEffect()) {
                 message.getInsertBuilder().setRepeat(true);
             }
-            if (request.hasInsert()
-                    && peer.clusterVersion >= Protocol.SINCE_0_6
-                    && nanosLeft() < 2 * cluster.map.failover().stallNanos()) {
+            if (request.hasInsert() && nanosLeft() < 2 * cluster.map.failover().stallNanos()) {
                 // The other half is for ordinary writes.
                 message.getInsertBuilder().setPatienceMs((int) Math.max(1, nanosLeft() / 2_000_000));
             }

@@ -9,7 +9,6 @@ import dev.meander.client.internal.call.Operation;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
@@ -99,7 +98,7 @@ public final class MultiGet extends Operation {
         Map<Long, List<ItemName>> byHome = new LinkedHashMap<>();
         for (ItemName name : results.keySet()) {
             Route home = cluster.map.route(name.homeKey());
-            if (home != null && cluster.feed.clusterVersion() >= Protocol.SINCE_0_5) {
+            if (home != null) {
                 byHome.computeIfAbsent(home.position(), position -> new ArrayList<>())
                         .add(name);
             } else {

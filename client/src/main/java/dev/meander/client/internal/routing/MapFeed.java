@@ -5,7 +5,6 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.Canvass;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.MapReply;
@@ -173,7 +172,7 @@ public final class MapFeed {
             return;
         }
         MapRequest.Builder request = from == null ? MapRequest.newBuilder() : from.next().toBuilder();
-        if (from != null && from.version() >= Protocol.SINCE_0_5) {
+        if (from != null) {
             request.addAllWanted(shared.takeMissed());
         }
         String address = source();

@@ -3,7 +3,6 @@ package dev.meander.client.internal.routing;
 import static dev.meander.client.internal.routing.FailureDetector.NEVER;
 
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.Members;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Server;
@@ -37,9 +36,9 @@ public final class Peer {
     /** As its last reply showed. */
     public int clusterVersion;
 
-    /** Whether every server that it may pass a request on to knows this release's fields. */
-    public boolean isUpgraded() {
-        return clusterVersion >= Protocol.SINCE_0_5;
+    /** Whether its clock and its cluster version are known. */
+    public boolean hasReplied() {
+        return clusterVersion != 0;
     }
 
     /** As it has last said, and when. */

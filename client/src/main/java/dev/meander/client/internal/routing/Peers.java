@@ -4,7 +4,6 @@ import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -82,10 +81,6 @@ public final class Peers {
         long sent = loop.nanos();
         peer.detector.owe(sent);
         window.sent(sent);
-        if (peer.clusterVersion < Protocol.SINCE_0_5) {
-            // Without these, a server of 0.4.0 would renew its lease for every read.
-            request.setNanos(sent).setMachine(loop.machine());
-        }
         if (!timed) {
             pagingUntilNanos = sent + PAGE_NANOS;
         } else if (!request.hasPing() && peer.gathered++ == 0) {

@@ -5,7 +5,6 @@ import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.MapRequest;
 import dev.meander.wire.Message;
@@ -66,9 +65,6 @@ final class RestoreDetector {
         List<Route> ahead = map.routesAheadOf(theirs);
         if (ahead.isEmpty()) {
             shared.told = null;
-        } else if (reply.getVersion() < Protocol.SINCE_0_5) {
-            // A server of 0.4.0 cannot be asked for one key.
-            replaceWith(theirs);
         } else {
             // At random, so that a range whose voters are away does not hide the others for good.
             askVoters(ahead.get(loop.random().nextInt(ahead.size())), theirs);

@@ -1,7 +1,6 @@
 package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Message;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ public final class TransitLimits {
 
     /** Puts a limit in a request that needs one. Returns what must be given the reply. */
     Consumer<Message> limit(Peer peer, Message.Builder request, Consumer<Message> onReply) {
-        if (!(request.hasWrite() || request.hasDrop()) || peer.clusterVersion < Protocol.SINCE_0_5) {
+        if (!(request.hasWrite() || request.hasDrop()) || !peer.hasReplied()) {
             return onReply;
         }
         // In this order, so that a pause which the count lacks comes after the reading.

@@ -13,7 +13,6 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -226,8 +225,8 @@ public final class Writer implements Lanes.Owner {
      */
     private void refuseWithFollowers(PendingWrite refused, Failure failure, long now) {
         long horizon = now + REFUSAL_NANOS;
-        // From version 4 on, a home hands a write back in time.
-        long soonest = cluster.feed.clusterVersion() >= Protocol.SINCE_0_6 ? now + WriteSender.RETURN_NANOS : horizon;
+        // A home hands a write back in time.
+        long soonest = now + WriteSender.RETURN_NANOS;
         PendingWrite spared = refused.inDoubt
                 ? null
                 : refused.unfold(put -> put.ownDeadlineNanos > soonest && !needsAllOf(put.write, refused.write));

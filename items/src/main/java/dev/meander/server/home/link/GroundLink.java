@@ -1,6 +1,5 @@
 package dev.meander.server.home.link;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepCall;
@@ -224,7 +223,7 @@ final class GroundLink implements Detour.Traveller {
         LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
         sentInFlush = true;
         pingedNanos = quick ? now : pingedNanos;
-        if (!quick && services.version().current() >= Protocol.SINCE_0_6) {
+        if (!quick) {
             // Steps that are passed on have the time of their homes.
             services.clusterTime().saw(request);
             request.setTimeMs(

@@ -1,13 +1,11 @@
 package dev.meander.server.home.write;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.home.state.Skew;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeTime;
-import dev.meander.wire.UptimeReply;
 import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -184,13 +182,6 @@ final class ExpiryClock {
         }
     }
 
-    /** Without wall clocks nothing is logged that 0.5.0 lacks. */
-    private UptimeReply forThisVersion(UptimeReply reply) {
-        return home.services.version().current() >= Protocol.SINCE_0_6
-                ? reply
-                : reply.toBuilder().clearWallMs().build();
-    }
-
     private void release(int count) {
         List<Waiter> ready = waiters.stream().limit(count).toList();
         ready.forEach(_ -> waiters.remove());
@@ -229,7 +220,7 @@ final class ExpiryClock {
                 uptimes.read(node, reply -> {
                     awaited.remove(node);
                     if (reply != null) {
-                        readings.add(node, forThisVersion(reply), now());
+                        readings.add(node, reply, now());
                     }
                     endIfEnough();
                 });

@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.state.HomeRow;
@@ -204,10 +203,6 @@ final class HomeLog {
             writes.forEach(itemWrite -> itemWrite.finish(failed(refusal)));
             return;
         }
-        boolean namesInspected = home.services.version().current() >= Protocol.SINCE_0_6;
-        if (!namesInspected) {
-            writes.removeIf(ItemWrite::refuseIfDropped);
-        }
         List<ItemWrite> again = toRenumber;
         toRenumber = new ArrayList<>();
         proposedNanos = home.services.loop().nanos();
@@ -215,15 +210,14 @@ final class HomeLog {
         again.forEach(itemWrite -> batch.addAgain(itemWrite.place()));
         batch.setFresh(Iterables.all(writes, itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
-        batch.setRestatesDeadlines(home.services.version().current() >= Protocol.SINCE_0_6
-                && home.state().hasExpiring());
+        batch.setRestatesDeadlines(home.state().hasExpiring());
         for (ItemWrite itemWrite : writes) {
             batch.addWrites(itemWrite.propose()).addCells(itemWrite.cell);
             if (!itemWrite.write().getBackground()) {
                 leadership.recordWrite(itemWrite.name.homeKey());
             }
         }
-        if (namesInspected && Iterables.any(writes, itemWrite -> itemWrite.inspected != 0)) {
+        if (Iterables.any(writes, itemWrite -> itemWrite.inspected != 0)) {
             writes.forEach(itemWrite -> batch.addInspected(itemWrite.inspected));
         }
         home.time.addTo(batch);

@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
@@ -129,9 +128,8 @@ public final class InsertService {
             return Wire.failure(Failure.Code.INVALID, "a bulk insert names a home");
         }
         // The client then writes the items one by one.
-        if (services.version().current() < Protocol.SINCE_0_5
-                || !services.clock().admitsStamp(request.getStamp())) {
-            return Wire.failure(Failure.Code.STALE_STAMP, "the insert is ahead of the server's clock or version");
+        if (!services.clock().admitsStamp(request.getStamp())) {
+            return Wire.failure(Failure.Code.STALE_STAMP, "the insert is ahead of the server's clock");
         }
         if (room.isHalfFull() || room.isFull()) {
             return overloaded();
@@ -159,7 +157,7 @@ public final class InsertService {
         HomeLeader leader = home == null ? null : writes.leaderOf(home);
         if (home == null || leader == null) {
             reply.accept(Message.newBuilder().setFailure(home == null ? replicas.notHere(key) : home.notLeader()));
-        } else if (!Ids.namesFounding(items.request.getHomeEpoch(), home.descriptor())) {
+        } else if (items.request.getHomeEpoch() != Ids.foundingOf(home.descriptor())) {
             Failure stale =
                     Wire.failure(Failure.Code.STALE_STAMP, "the home has been recovered since the insert was sent");
             reply.accept(Message.newBuilder().setFailure(stale.toBuilder().addHints(home.hint())));

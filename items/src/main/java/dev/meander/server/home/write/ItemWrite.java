@@ -24,7 +24,6 @@ import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.HomeState.Pending;
-import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.home.state.ReceiptLedger.Growth;
 import dev.meander.server.home.write.HomeLeader.Request;
 import dev.meander.wire.Change;
@@ -290,18 +289,6 @@ final class ItemWrite implements GroundCaller.Sender {
         } else {
             home.end();
         }
-    }
-
-    /**
-     * For an entry of version 3, which cannot name what was inspected. A drop that has yet to cut here will still have the
-     * layer closed when the entry is applied.
-     */
-    boolean refuseIfDropped() {
-        boolean dropped = inspected != 0 && home.state().isDropped(name, inspected);
-        if (dropped) {
-            refuseSoon(LayerCuts.closed(name));
-        }
-        return dropped;
     }
 
     /** Until the write ends. Says why not, if there is no room. */

@@ -91,7 +91,7 @@ public final class WriteService {
                 continue;
             }
             RangeDescriptor range = requireNonNull(home).descriptor();
-            if (i < request.getHomeEpochsCount() && !Ids.namesFounding(request.getHomeEpochs(i), range)) {
+            if (i < request.getHomeEpochsCount() && request.getHomeEpochs(i) != Ids.foundingOf(range)) {
                 outcomes.set(i, fromOtherFounding(home));
                 continue;
             }

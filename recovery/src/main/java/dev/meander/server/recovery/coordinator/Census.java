@@ -285,11 +285,6 @@ record Census(
                                         copy -> server.getRestoredFoldersList().contains(copy.getFolder())));
     }
 
-    /** Whether the builds of all servers that answer have that cluster version, in use or not. */
-    boolean allKnow(int version) {
-        return answers.values().stream().allMatch(survey -> survey.getNewestVersion() >= version);
-    }
-
     /** The highest of a setting over all servers. */
     int most(ToIntFunction<Survey> setting) {
         return answers.values().stream().mapToInt(setting).max().orElseThrow();

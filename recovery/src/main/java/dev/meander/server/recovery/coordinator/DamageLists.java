@@ -172,7 +172,6 @@ final class DamageLists {
         }
         changed = false;
         Losses.Builder losses = Losses.newBuilder();
-        // A server of 0.4.0 would refuse the whole request for these.
         if (unsure.count > 0) {
             losses.setUnsure(unsure.toSave()).addAllFiles(files);
         }

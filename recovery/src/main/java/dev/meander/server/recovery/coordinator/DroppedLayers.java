@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Evidence;
@@ -53,7 +52,6 @@ final class DroppedLayers {
                         home.getCutsList().stream().anyMatch(RangeMetas::isUnderWay) ? 0 : home.getMarkWhenLost())
                 .min();
         if (oldestMissed.isEmpty()
-                || session.version < Protocol.SINCE_0_6
                 || !session.revived().overlaps(Span.GROUND)
                 || ranges.in(Span.HOMES).stream()
                         .allMatch(home -> home.getMeta().getErasedCount() < LayerCuts.MAX_EARLIER)) {

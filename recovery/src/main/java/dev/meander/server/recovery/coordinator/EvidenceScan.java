@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
@@ -22,7 +21,7 @@ final class EvidenceScan {
 
     /**
      * @param homes the home keys of the items that are still wanted
-     * @param only null for every row. A cluster that has yet to be upgraded sends them all anyway.
+     * @param only null for every row
      * @param take is given each page, and the key at which it begins
      */
     static CompletableFuture<Void> run(
@@ -40,7 +39,7 @@ final class EvidenceScan {
                     .setEnd(Wire.of(rest.end()))
                     .setAfterName(resumeAfter.getOrDefault(rest.start(), ByteString.EMPTY))
                     .setHomes(Wire.of(homes.get()));
-            if (only != null && session.version >= Protocol.SINCE_0_5) {
+            if (only != null) {
                 scan.setOnly(only);
             }
             return session.askLeader(rest.start(), RecoveryRequest.newBuilder().setScan(scan))

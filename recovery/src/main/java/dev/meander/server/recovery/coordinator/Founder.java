@@ -11,7 +11,6 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Copy;
@@ -79,10 +78,8 @@ final class Founder {
         Map<Copy, Revive.Builder> fromCopies = new LinkedHashMap<>();
         Multimap<Long, Revive.Builder> ground = LinkedListMultimap.create();
         Multimap<Long, Revive.Builder> others = LinkedListMultimap.create();
-        RecoveryRequest.Discard.Builder discard = RecoveryRequest.Discard.newBuilder();
-        if (census.allKnow(Protocol.SINCE_0_5)) {
-            discard.addAllServers(session.map.servers());
-        }
+        RecoveryRequest.Discard.Builder discard =
+                RecoveryRequest.Discard.newBuilder().addAllServers(session.map.servers());
         for (Plan.Revival revival : plan.revivals()) {
             RangeKind kind = RangeKind.of(revival.span().start());
             // The servers' maps together know all that a copy of the roster does, and what has happened since.
@@ -113,11 +110,9 @@ final class Founder {
                         node -> session.ask(node, RecoveryRequest.newBuilder().setDiscard(discard))));
     }
 
-    /** What can be read of it names the items that the ground has lost. A server of 0.5.0 founds no home from that. */
+    /** What can be read of it names the items that the ground has lost. */
     private @Nullable Copy damagedHome(Plan plan, Span keys) {
-        return plan.damagedHome(keys)
-                .filter(_ -> census.allKnow(Protocol.SINCE_0_6))
-                .orElse(null);
+        return plan.damagedHome(keys).orElse(null);
     }
 
     /** Those that borrow are written to their servers' disks before any range is founded. */
@@ -150,7 +145,7 @@ final class Founder {
             range.setRevived(true).setHeldBy(session.run).addAllFormerNodes(former.getFormerNodesList());
             Wire.replicas(former.getMembers()).forEach(member -> range.addFormerNodes(Ids.nodeOf(member)));
         }
-        if (Span.HOMES.overlaps(revival.span()) && session.version >= Protocol.SINCE_0_6) {
+        if (Span.HOMES.overlaps(revival.span())) {
             range.setFounding(Ids.founding(session.run));
         }
         if (Wire.span(former).start().equals(revival.span().start())) {

@@ -13,7 +13,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.range.store.Remnants;
 import dev.meander.server.recovery.Loans;
@@ -90,7 +89,7 @@ final class Lending {
     private CompletableFuture<Void> listLeftOut(Plan.Revival home) {
         Copy best = home.copies().isEmpty() ? plan.damagedHome(home.span()).orElse(null) : null;
         List<Span> ground = Mending.within(session.revived(), Span.GROUND);
-        if (best == null || ground.isEmpty() || session.version < Protocol.SINCE_0_6) {
+        if (best == null || ground.isEmpty()) {
             return completedFuture(null);
         }
         return session.inTurn(

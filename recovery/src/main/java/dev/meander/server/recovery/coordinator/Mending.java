@@ -7,7 +7,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Clocks;
-import dev.meander.protocol.Protocol;
 import dev.meander.wire.HomeMend;
 import dev.meander.wire.RecoveryRequest;
 import java.util.List;
@@ -59,7 +58,6 @@ final class Mending {
         SpanSet held = session.held();
         // A narrow run holds sound homes only beside revived ground. Others are left from a comparison of everything.
         boolean narrow = othersAreSound
-                && session.version >= Protocol.SINCE_0_5
                 && !held.covers(Span.HOMES)
                 && (!ground.isEmpty() || held.spans().equals(session.revived().spans()));
         report.audited(0);

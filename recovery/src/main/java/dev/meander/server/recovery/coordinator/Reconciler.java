@@ -17,7 +17,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.state.HomeRow;
@@ -325,9 +324,7 @@ final class Reconciler {
                     mayBeDeleted || suspect.hasRowInFile() ? ItemRepair.Harm.UNSURE : harm);
         }
         report.saveUnsure(unsureRows);
-        if (session.version >= Protocol.SINCE_0_6) {
-            putBack.forEach(report.damageLists::addReturning);
-        }
+        putBack.forEach(report.damageLists::addReturning);
         return report.damageLists
                 .save(counted)
                 .thenCompose(_ -> step(arrivals))
@@ -373,9 +370,7 @@ final class Reconciler {
                 .filter(version -> version != 0)
                 .reduce(row.getVersion(), Math::min);
         long allowance = session.allowanceMillis(row.getVersion(), since);
-        return session.version >= Protocol.SINCE_0_6
-                ? row.toBuilder().setAllowanceMs(allowance).build()
-                : row.toBuilder().setDeadlineMs(row.getDeadlineMs() + allowance).build();
+        return row.toBuilder().setAllowanceMs(allowance).build();
     }
 
     private static Evidence evidenceOf(Change arrival) {

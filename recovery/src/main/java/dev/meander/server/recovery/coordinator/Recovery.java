@@ -14,7 +14,6 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
@@ -187,7 +186,6 @@ public final class Recovery {
 
     private CompletableFuture<State> examine() {
         return watch(new SpanSet(List.of(Span.ALL)), session.loop.nanos()).thenApply(state -> {
-            session.version = surveys.version();
             sawOldDisks = state.census.hasOldDisks();
             report.examined(state.census, state.plan, !session.held().isEmpty());
             report.damageLists.inherit(
@@ -403,10 +401,7 @@ public final class Recovery {
         return Fence.newBuilder()
                 .setVersion(surveys.version())
                 .setCluster(state.census.cluster())
-                .setTimeMs(
-                        state.census.allKnow(Protocol.SINCE_0_6)
-                                ? session.keptMillis(state.census.answers().keySet())
-                                : 0)
+                .setTimeMs(session.keptMillis(state.census.answers().keySet()))
                 .addAllServers(session.map.servers())
                 .addAllSpans(Lists.transform(state.plan.lost().spans(), Wire::of));
     }

@@ -61,9 +61,6 @@ final class Session {
     /** The servers, and the ranges that serve or have been revived. */
     final ClusterMap map = new ClusterMap(0);
 
-    /** The cluster version, which says what a request may hold. */
-    int version;
-
     private final Calls calls;
     /** Where each node has answered, which from here may not be the address that it advertises. */
     private final Map<Long, String> addresses = new HashMap<>();
@@ -100,7 +97,7 @@ final class Session {
 
     /**
      * The earliest cluster time that a server has given in this run, so that no time to live is cut short. If none knows it,
-     * the latest that a set-aside folder had reached. Servers of 0.5.0 give neither, and their version clock stands in.
+     * the latest that a set-aside folder had reached, or else the version clock.
      */
     long clusterMillis() {
         return liveMillis != 0 ? liveMillis : savedMillis != 0 ? savedMillis : clock / 1000;

@@ -9,7 +9,6 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.BarrierReply;
@@ -110,13 +109,7 @@ public final class SnapshotBarrier {
         return completedFuture(null)
                 .thenComposeAsync(_ -> surveys.resolveSeeds(), loop)
                 .thenCompose(_ -> surveys.take(new SpanSet()))
-                .thenCompose(census -> {
-                    if (surveys.version() < Protocol.SINCE_0_5) {
-                        throw new RecoveryException(
-                                Failure.Code.CONFLICT, "a barrier needs `meander upgrade` to have been run");
-                    }
-                    return work.apply(session, census);
-                })
+                .thenCompose(census -> work.apply(session, census))
                 .whenComplete((_, _) -> session.close());
     }
 

@@ -1,9 +1,7 @@
 package dev.meander.server.range.core;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Raft;
-import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Member;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.wire.Command;
@@ -23,26 +21,18 @@ final class Caretaker {
     private final BooleanSupplier serves;
     private final Quiescence quiescence;
     private final Raft raft;
-    private final ClusterVersion version;
     private final LongFunction<Command> commands;
 
-    Caretaker(
-            Member replica,
-            BooleanSupplier serves,
-            Quiescence quiescence,
-            ClusterVersion version,
-            LongFunction<Command> commands) {
+    Caretaker(Member replica, BooleanSupplier serves, Quiescence quiescence, LongFunction<Command> commands) {
         this.replica = replica;
         this.serves = serves;
         this.quiescence = quiescence;
         this.raft = replica.raft();
-        this.version = version;
         this.commands = commands;
     }
 
     boolean isActing() {
         return replica.applied() < raft.termStart()
-                && isAllowed()
                 && serves.getAsBoolean()
                 && LongStream.rangeClosed(replica.applied() + 1, raft.lastIndex())
                         .mapToObj(raft::entry)
@@ -64,11 +54,6 @@ final class Caretaker {
                 && quiescence.mayBackLeaseWith(message)
                 && LongStream.rangeClosed(raft.commit() + 1, raft.lastIndex())
                         .anyMatch(index -> raft.termAt(index) < raft.term() - 1 && changesDescriptor(index));
-    }
-
-    /** Older servers count every vote. */
-    private boolean isAllowed() {
-        return version.current() >= Protocol.SINCE_0_6;
     }
 
     private boolean changesDescriptor(long index) {

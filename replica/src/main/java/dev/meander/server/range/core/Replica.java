@@ -124,12 +124,8 @@ public final class Replica implements Member {
         this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
-        this.caretaker = new Caretaker(
-                this,
-                () -> this.status == Status.ACTIVE && replicated(),
-                quiescence,
-                services.version(),
-                applier::commandAt);
+        this.caretaker =
+                new Caretaker(this, () -> this.status == Status.ACTIVE && replicated(), quiescence, applier::commandAt);
         this.role = new RoleTracker(this, parts);
         this.logTruncation = new LogTruncation(
                 this, services, account, memory::hasRoomForLogs, member -> host.sendSnapshot(this, member));

@@ -1,7 +1,6 @@
 package dev.meander.server.range.history;
 
 import dev.meander.protocol.CausalClock;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -83,11 +82,10 @@ public final class HistoryLeader {
         if (!changesItems(command) || !isRecording()) {
             return command.hasHistory() ? command.toBuilder().clearHistory().build() : command;
         }
-        HistoryMark.Builder mark =
-                command.getHistory().toBuilder().setTime(clock.now()).setStart(wanted);
-        if (services.version().current() >= Protocol.SINCE_0_6) {
-            mark.setThorough(true);
-        }
+        HistoryMark.Builder mark = command.getHistory().toBuilder()
+                .setTime(clock.now())
+                .setStart(wanted)
+                .setThorough(true);
         long now = services.loop().nanos();
         if (replica.descriptor().hasMerge()) {
             // Nobody here knows which of the neighbour's layers are being read.

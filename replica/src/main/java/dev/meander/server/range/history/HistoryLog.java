@@ -3,7 +3,6 @@ package dev.meander.server.range.history;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.Protos;
@@ -298,16 +297,13 @@ public final class HistoryLog implements RangeHistory.Log {
             cached.remove().evict();
         }
         boolean diskHasRoom = disk.hasRoom() || disk.awaitsRoom();
-        boolean thins = diskHasRoom && services.version().current() >= Protocol.SINCE_0_6;
-        if (thins) {
+        if (diskHasRoom) {
             thin(changes);
         }
         int before = blocks.size();
-        long room = thins
+        long room = diskHasRoom
                 ? Long.MAX_VALUE
-                : diskHasRoom
-                        ? maxBytes
-                        : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
+                : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
         for (Block old : blocks.stream()
                 .filter(block -> now - block.savedMillis > retentionMillis && isClosed(block))
                 .toList()) {
@@ -436,9 +432,7 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     private void openSegment() {
-        // 0.5.0 would count the skipped offsets against its cap.
-        int unit = services.version().current() < Protocol.SINCE_0_6 ? 1 : HistoryEdit.SEGMENT_BYTES;
-        openBlock(Math.ceilDiv(end(), unit) * unit);
+        openBlock(Math.ceilDiv(end(), HistoryEdit.SEGMENT_BYTES) * HistoryEdit.SEGMENT_BYTES);
     }
 
     /** In the place of the last, if that is empty. */
@@ -454,12 +448,10 @@ public final class HistoryLog implements RangeHistory.Log {
     }
 
     private void saveCoverage(Changes changes) {
-        // Until then 0.5.0 may come back, and add replicas without saving their tenures.
-        boolean explicit = services.version().current() >= Protocol.SINCE_0_6;
         changes.putRecord(
                 COVERAGE_RECORD,
                 coverage.save()
-                        .setExplicit(explicit)
+                        .setExplicit(true)
                         .setOffset(blocks.getFirst().offset)
                         .build()
                         .toByteArray());

@@ -1,6 +1,5 @@
 package dev.meander.server.range.state;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Services;
 import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
@@ -81,7 +80,7 @@ public final class PostRestartRetention {
                     .setControl(ControlRequest.newBuilder()
                             .setStatus(StatusRequest.newBuilder()
                                     .setWithoutRanges(true)
-                                    .setOnlyServing(services.version().current() >= Protocol.SINCE_0_5)));
+                                    .setOnlyServing(true)));
             services.calls().call(address, request, ASK_NANOS, reply -> {
                 ClusterStatus status = reply.getControlReply().getStatus();
                 allServed |= status.getCurrent() && status.getServing();

@@ -5,7 +5,6 @@ import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -415,12 +414,10 @@ public final class Persistence implements ReplicaHost.Store {
                 RangeDescriptor range = replica.descriptor();
                 replica.state().save(changes);
                 ReplicaRecord record = pending.withoutOld(replica.record(), changes);
-                if (services.version().current() >= Protocol.SINCE_0_6) {
-                    record = record.toBuilder()
-                            .setMeta(replica.state().withUnreplicated(record.getMeta()))
-                            .build();
-                }
-                changes.putRecord(replica.id(), isUpgraded() ? entries.withoutEntries(record, changes) : record);
+                record = record.toBuilder()
+                        .setMeta(replica.state().withUnreplicated(record.getMeta()))
+                        .build();
+                changes.putRecord(replica.id(), entries.withoutEntries(record, changes));
                 long index = replica.applied();
                 callbacks.add(replica.state().checkpointed());
                 callbacks.add(() -> saved(replica, range, index));
@@ -502,11 +499,6 @@ public final class Persistence implements ReplicaHost.Store {
         written.setLargerThanMemory(services.counters().memory.isShort());
     }
 
-    /** Until then this folder may go back to 0.4.0, which keeps no absorbers and knows no {@link EntryRecords}. */
-    private boolean isUpgraded() {
-        return services.version().current() >= Protocol.SINCE_0_5;
-    }
-
     private void saveNode() {
         // Clients' stamps follow the clock also while nothing is written, so versions do not show how far it got.
         long clock = services.clock().now();
@@ -533,7 +525,7 @@ public final class Persistence implements ReplicaHost.Store {
             changes.putRecord(SavedState.NODE_RECORD, node.build().toByteArray());
         }
         List<Server> servers = services.map().servers();
-        if ((isUpgraded() && marks.sweep(changes)) || !servers.equals(savedServers)) {
+        if (marks.sweep(changes) || !servers.equals(savedServers)) {
             savedServers = servers;
             changes.putRecord(
                     SavedState.SERVERS_RECORD,

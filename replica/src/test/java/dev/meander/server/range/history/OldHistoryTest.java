@@ -12,7 +12,6 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Protocol;
-import dev.meander.protocol.Versions;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -53,7 +52,7 @@ class OldHistoryTest implements Loop, Network {
             file.put(offset, Arrays.copyOf(requireNonNull(block.bytes()), block.length()));
             offset = block.end();
         }
-        ClusterVersion version = new ClusterVersion(new Versions(2, Protocol.SINCE_0_6), true, Protocol.SINCE_0_6);
+        ClusterVersion version = new ClusterVersion(Protocol.SERVERS.versions, true, 0);
         Services services = new Services(
                 1,
                 this,
