@@ -58,6 +58,11 @@ public final class Cluster {
         peers.close();
     }
 
+    /** Whether a read's first request may go to this server at once, whatever else waits. */
+    public boolean mayAsk(Route route, Peer peer) {
+        return !throttle.isActive() && !peer.isLoading();
+    }
+
     /** Takes in what a server said in place of an answer. */
     public void misrouted(List<RangeHint> hints) {
         hints.forEach(map::learn);

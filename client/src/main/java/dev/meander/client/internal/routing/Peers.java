@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.meander.wire.Warmth;
 
 /** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
 public final class Peers {
@@ -79,31 +80,50 @@ public final class Peers {
     /** For a call that a healthy server answers at once. If {@code timed}, its delay says how fast the server is. */
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
-        peer.detector.owe(sent);
-        window.sent(sent);
+        sentRead(peer, timed, request.hasPing(), sent);
+        send(peer, reads, request, timeoutNanos, reply -> {
+            endedRead(peer, sent, timed, reply);
+            onReply.accept(reply);
+        });
+    }
+
+    /** See {@link Replicas#mirror}. */
+    public void sendCopy(Peer peer, Message.Builder request) {
+        read(peer, request, PING_TIMEOUT_NANOS, true, reply -> {});
+    }
+
+    /** The account of every request on a read link. One {@code endedRead} must follow. */
+    private void sentRead(Peer peer, boolean timed, boolean ping, long now) {
+        peer.detector.owe(now);
+        window.sent(now);
         if (!timed) {
-            pagingUntilNanos = sent + PAGE_NANOS;
-        } else if (!request.hasPing() && peer.gathered++ == 0) {
+            pagingUntilNanos = now + PAGE_NANOS;
+        } else if (!ping && peer.gathered++ == 0) {
             loop.execute(() -> peer.gathered = 0);
         }
         reads.setCluster(calls.cluster());
-        send(peer, reads, request, timeoutNanos, reply -> {
-            long now = loop.nanos();
-            peer.detector.settle();
-            window.answered(sent);
-            heard(peer, peer.detector, reply, now);
-            if (reply.hasQueryReply() || reply.hasFetchReply()) {
-                peer.detector.answeredRead(sent);
-                peer.whileLoading.answered(now - sent, peer.detector.owed());
-            }
-            if (!peer.isLoading()) {
-                peer.whileLoading.reset();
-            }
-            if (timed && isSmallAnswer(reply)) {
-                peer.observe(now - sent, slowNanos(), now);
-            }
-            onReply.accept(reply);
-        });
+    }
+
+    private void endedRead(Peer peer, long sent, boolean timed, Message reply) {
+        long now = loop.nanos();
+        heard(peer, peer.detector, reply, now);
+        endedRead(peer, sent, reply.hasQueryReply() || reply.hasFetchReply(), timed && isSmallAnswer(reply), now);
+    }
+
+    /** What holds for a reply in any encoding, once it has been heard. {@code timed}: its delay says how fast the server is. */
+    private void endedRead(Peer peer, long sent, boolean hasRows, boolean timed, long now) {
+        peer.detector.settle();
+        window.answered(sent);
+        if (hasRows) {
+            peer.detector.answeredRead(sent);
+            peer.whileLoading.answered(now - sent, peer.detector.owed());
+        }
+        if (!peer.isLoading()) {
+            peer.whileLoading.reset();
+        }
+        if (timed) {
+            peer.observe(now - sent, slowNanos(), now);
+        }
     }
 
     public boolean hasRoomForReads() {
@@ -265,20 +285,28 @@ public final class Peers {
             detector.lost(reply.getFailure().getCode() == Failure.Code.NOT_SENT, now);
             return;
         }
-        detector.heard(now);
         if (!reply.hasPing() && !reply.hasFailure()) {
             extras.answered();
         }
-        peer.warmth = reply.getWarmth();
+        heard(peer, detector, reply.getWarmth(), reply.getClock(), reply.getVersion(), now);
+        heardTime(reply.getTimeMs(), reply.getTimeIsGuessed(), now);
+    }
+
+    private void heard(Peer peer, FailureDetector detector, Warmth warmth, long clock, int version, long now) {
+        detector.heard(now);
+        peer.warmth = warmth;
         peer.warmthNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;
-        if (reply.getTimeMs() != 0 && !(reply.getTimeIsGuessed() && knowsTime)) {
-            knowsTime = !reply.getTimeIsGuessed();
-            timeAheadMillis = reply.getTimeMs() - now / 1_000_000;
+        if (clock != 0) {
+            peer.clockAheadMicros = clock - now / 1000;
+            peer.clusterVersion = version;
         }
-        if (reply.getClock() != 0) {
-            peer.clockAheadMicros = reply.getClock() - now / 1000;
-            peer.clusterVersion = reply.getVersion();
+    }
+
+    private void heardTime(long timeMs, boolean guessed, long now) {
+        if (timeMs != 0 && !(guessed && knowsTime)) {
+            knowsTime = !guessed;
+            timeAheadMillis = timeMs - now / 1_000_000;
         }
     }
 }
