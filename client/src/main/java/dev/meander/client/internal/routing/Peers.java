@@ -11,6 +11,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.Server;
+import dev.meander.wire.Warmth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.meander.wire.Warmth;
 
 /** Calls to servers, and what their replies teach: who is healthy, and the version clock. */
 public final class Peers {
