@@ -370,6 +370,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`recover` stopped for a slow lender, a restart, or a replaced replica](recover-stops-and-must-be-run-again.md)
 - [`recover` stops if it must search a server that has just restarted](recover-stops-at-a-restarted-server.md)
 - [`recover` held every home, and then stopped at ground that had no room](recover-stops-at-ground-without-room.md)
+- [`recover` offered the rows of a dropped layer for import](recover-offers-dropped-rows.md)
 - [`recover` printed a plan for a sound cluster](recover-takes-a-drop-for-a-disagreement.md)
 - [`recover` brought back items that a sound copy had as deleted](recover-undeletes-beside-a-sound-copy.md)
 - [`recover` brought back a dropped layer, and a restore that had ended](recover-undoes-a-finished-drop.md)

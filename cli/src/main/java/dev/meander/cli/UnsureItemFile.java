@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import java.util.function.ToLongFunction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -78,13 +79,13 @@ final class UnsureItemFile implements UnsureFile {
     }
 
     @Override
-    public Removed remove(List<String> files, Map<ItemName, Long> versions) {
+    public Removed remove(List<String> files, ToLongFunction<ItemName> upTo) {
         Set<ItemName> removed = new HashSet<>();
         Set<ItemName> kept = new HashSet<>();
         Predicate<String> stays = text -> {
             Line line = Line.of(text);
-            Long back = line == null ? null : versions.get(line.name);
-            if (line == null || back == null) {
+            long back = line == null ? 0 : upTo.applyAsLong(line.name);
+            if (line == null || back == 0) {
                 return true;
             }
             (line.version > back ? kept : removed).add(line.name);

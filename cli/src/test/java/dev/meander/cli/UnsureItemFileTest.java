@@ -61,9 +61,9 @@ class UnsureItemFileTest {
         ItemName b = ItemName.of(rows.getLast().getName());
         String path = file.append(rows, 1);
 
-        assertThat(file.remove(List.of(path), Map.of(a, 5L, b, 4L))).isEqualTo(new Removed(Set.of(a), Set.of()));
+        assertThat(file.remove(List.of(path), name -> name.equals(a) ? 5 : 4)).isEqualTo(new Removed(Set.of(a), Set.of()));
         assertThat(Files.readAllLines(Path.of(path))).singleElement().asString().contains("\"id\":\"b\"");
-        assertThat(file.remove(List.of(path), Map.of(b, 6L))).isEqualTo(new Removed(Set.of(b), Set.of(path)));
+        assertThat(file.remove(List.of(path), _ -> 6)).isEqualTo(new Removed(Set.of(b), Set.of(path)));
         assertThat(dir).isEmptyDirectory();
     }
 
@@ -76,7 +76,7 @@ class UnsureItemFileTest {
         Files.writeString(path, "a remark\n\n" + Files.readString(path));
         List<String> files = List.of(dir.resolve("of-another-machine").toString(), path.toString());
 
-        Removed removed = new UnsureItemFile(dir.resolve("next"), _ -> {}).remove(files, Map.of(name, 5L));
+        Removed removed = new UnsureItemFile(dir.resolve("next"), _ -> {}).remove(files, _ -> 5);
 
         assertThat(removed).isEqualTo(new Removed(Set.of(name), Set.of()));
         assertThat(Files.readString(path)).isEqualTo("a remark\n\n");

@@ -1,5 +1,6 @@
 package dev.meander.sim.cluster;
 
+import java.util.function.ToLongFunction;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Throwables;
@@ -132,10 +133,10 @@ public final class Operator {
         }
 
         @Override
-        public Removed remove(List<String> files, Map<ItemName, Long> versions) {
+        public Removed remove(List<String> files, ToLongFunction<ItemName> upTo) {
             requireRoom();
             Set<ItemName> before = names();
-            unsureRows.removeIf(row -> row.getVersion() <= versions.getOrDefault(ItemName.of(row.getName()), 0L));
+            unsureRows.removeIf(row -> row.getVersion() <= upTo.applyAsLong(ItemName.of(row.getName())));
             return new Removed(
                     Sets.difference(before, names()), unsureRows.isEmpty() ? Set.of(computer.address()) : Set.of());
         }

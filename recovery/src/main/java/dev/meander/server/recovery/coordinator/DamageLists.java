@@ -141,7 +141,7 @@ final class DamageLists {
         return Optional.ofNullable(returning.get(name));
     }
 
-    /** These items are back on the ground, which has taken those rows out of the files. */
+    /** These items are back on the ground, and those rows are out of the files. */
     void returned(Set<ItemName> items, UnsureFile.Removed removed) {
         changed |= returning.keySet().removeAll(items);
         changed |= !removed.items().isEmpty();

@@ -26,8 +26,12 @@ final class DroppedLayers {
     private LostCuts lostCuts = new LostCuts(new RangeMetas());
     private boolean underWay;
 
-    /** The revived homes must be held. Also tells them and the ground of the restores that they have missed. */
-    CompletableFuture<Void> ask(Session session) {
+    /**
+     * The revived homes must be held. Also tells them and the ground of the restores that they have missed.
+     *
+     * @param ofAnyAge whether rows of lagging copies are to be judged too, which may be older than any drop
+     */
+    CompletableFuture<Void> ask(Session session, boolean ofAnyAge) {
         RangeMetas ranges = new RangeMetas();
         return ranges.ask(session, Span.HOMES)
                 .thenCompose(_ -> ranges.ask(session, Span.GROUND))
@@ -38,13 +42,13 @@ final class DroppedLayers {
                     }
                     lostCuts = new LostCuts(ranges);
                     underWay = ranges.isDropUnderWay();
-                    return readOlderCuts(session, ranges).thenCompose(_ -> shareRestores(session, ranges));
+                    return readOlderCuts(session, ranges, ofAnyAge).thenCompose(_ -> shareRestores(session, ranges));
                 });
     }
 
-    /** Only an item whose home and ground have both gone back can have missed a drop on both. */
-    private CompletableFuture<Void> readOlderCuts(Session session, RangeMetas ranges) {
-        OptionalLong oldestMissed = ranges.in(Span.HOMES).stream()
+    /** Of the items in the ranges, only one whose home and ground have both gone back can have missed a drop on both. */
+    private CompletableFuture<Void> readOlderCuts(Session session, RangeMetas ranges, boolean ofAnyAge) {
+        OptionalLong oldestMissed = ofAnyAge ? OptionalLong.of(0) : ranges.in(Span.HOMES).stream()
                 .filter(RangeMetas::isRevived)
                 .map(RecoveryReply::getMeta)
                 // A cut is no lower than the mark that any home had when it closed the layer.
@@ -72,7 +76,12 @@ final class DroppedLayers {
     }
 
     boolean covers(ItemName name, long version) {
-        return version <= cuts.getOrDefault(name.layer(), 0L);
+        return version <= cutOf(name);
+    }
+
+    /** The version up to which drops have deleted the item, or 0. */
+    long cutOf(ItemName name) {
+        return Math.max(cuts.getOrDefault(name.layer(), 0L), lostCuts.missedUpTo(name));
     }
 
     boolean isUnderWay() {
@@ -118,7 +127,7 @@ final class DroppedLayers {
         List<Evidence> deletions = new ArrayList<>();
         for (Evidence each : cuts.isEmpty() ? List.<Evidence>of() : page.getEvidenceList()) {
             ItemName name = ItemName.of(each.getName());
-            long cut = Math.max(cuts.getOrDefault(name.layer(), 0L), lostCuts.missedUpTo(name));
+            long cut = cutOf(name);
             if (cut != 0 && (each.getVersion() <= cut || each.getKind() == Evidence.Kind.HOME)) {
                 deletions.add(Evidence.newBuilder()
                         .setKind(Evidence.Kind.DELETED)

@@ -77,7 +77,7 @@ final class NarrowComparison {
     /** The revived ranges must be held. False if it has stopped at a drop that is under way, perhaps with some homes held. */
     CompletableFuture<Boolean> mend() {
         return reconciler
-                .prepare(held.spans())
+                .prepare(held.spans(), report)
                 .thenCompose(_ -> {
                     metDrop = reconciler.isDropUnderWay();
                     return metDrop ? completedFuture(null) : reconciler.eachPass(shareOfItems(), this::mend);

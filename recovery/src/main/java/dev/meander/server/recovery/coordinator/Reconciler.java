@@ -148,14 +148,19 @@ final class Reconciler {
 
     /** Every home must be held. The report is told of each item that is changed or harmed. */
     CompletableFuture<Void> mend(Report report) {
-        return prepare(List.of(Span.HOMES))
+        return prepare(List.of(Span.HOMES), report)
                 .thenCompose(_ ->
                         eachPass(1, pass -> judge(pass).thenCompose(suspects -> mend(pass.homes(), suspects, report))));
     }
 
-    /** Before anything is read for mending. This run must hold the keys until it has finished. */
-    CompletableFuture<Void> prepare(List<Span> held) {
-        return claims.claimAll(held).thenCompose(_ -> drops.ask(session));
+    /**
+     * Before anything is read for mending. This run must hold the keys until it has finished. Dropped rows leave the unsure
+     * ones here, so that the comparison lists an item as lost if it was put again after the drop.
+     */
+    CompletableFuture<Void> prepare(List<Span> held, Report report) {
+        return claims.claimAll(held)
+                .thenCompose(_ -> drops.ask(session, report.hasUnsureFiles()))
+                .thenRun(() -> report.removeDropped(drops::cutOf));
     }
 
     /** As of {@link #prepare}. */
@@ -290,7 +295,7 @@ final class Reconciler {
                             .anyMatch(each -> each.getKind() == Evidence.Kind.ITEM && each.getVersion() > version))
                     .ifPresent(version -> putBack.put(name, version));
             Change row = found.get(suspect.name());
-            Change rescued = row != null && row.getVersion() >= itemRepair.wanted() ? row : null;
+            Change rescued = row != null && row.getVersion() >= itemRepair.wanted() && !drops.covers(name, row.getVersion()) ? row : null;
             if (rescued != null && (unsure.contains(suspect.name()) || mayBeDeleted(suspect, rescued))) {
                 if (!suspect.hasRowInFile()) {
                     unsureRows.add(rescued);

@@ -1,5 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -106,8 +107,17 @@ final class Report {
     /** These versions are back on the ground, or will be founded with it, so an import of their items' unsure rows could only set them back further. */
     void putBack(Map<ItemName, Long> versions) {
         if (!versions.isEmpty()) {
-            damageLists.returned(versions.keySet(), file.remove(damageLists.files(), versions));
+            damageLists.returned(versions.keySet(), file.remove(damageLists.files(), name -> versions.getOrDefault(name, 0L)));
         }
+    }
+
+    /** Takes the rows that drops have deleted out of the files, which were written before any cut was known. */
+    void removeDropped(ToLongFunction<ItemName> cutOf) {
+        damageLists.returned(Set.of(), file.remove(damageLists.files(), cutOf));
+    }
+
+    boolean hasUnsureFiles() {
+        return !damageLists.files().isEmpty();
     }
 
     /** False if all that is left of an earlier run is to show its lists. */

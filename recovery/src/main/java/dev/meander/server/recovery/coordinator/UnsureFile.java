@@ -1,5 +1,6 @@
 package dev.meander.server.recovery.coordinator;
 
+import java.util.function.ToLongFunction;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
 import java.util.List;
@@ -20,12 +21,12 @@ public interface UnsureFile {
     String append(List<Change> rows, long clusterMillis);
 
     /**
-     * Takes out the rows of these items, each up to the version that is given. A file with no row left goes.
+     * Takes out each item's rows up to the version that is given for it, which is 0 for none. A file with no row left goes.
      *
      * @param files as {@link #append} has named them, in this run or an interrupted one. Those of other machines are passed over.
      * @throws RecoveryException if that cannot be saved
      */
-    Removed remove(List<String> files, Map<ItemName, Long> versions);
+    Removed remove(List<String> files, ToLongFunction<ItemName> upTo);
 
     /**
      * What has been taken out.
