@@ -102,7 +102,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A hard limit on memory](memory-budget.md) | Room is reserved before each load, so a search no longer kills servers with small heaps. Loading whole ranges is safe and slow: a median of 545 ms. [Cold ground](cold-ground.md) replaced that. |
 | [Cold ground](cold-ground.md) | Ranges are cached in pages, still on the heap. A cold search takes about 6 reads and 1.1 to 1.5 ms of CPU, against some 50 µs in memory. |
 | [Homes larger than memory](cold-homes.md) | Homes are cached by the row: a cold move's median is 8.3 ms against 5.0 at 2,000 a second, but 60 against 5.3 at 10,000. |
-| [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. Machines of one or two cores use Shenandoah, and small heaps G1. |
+| [The garbage collector](collector.md) | ZGC ends the pauses of a full server: 1.6 ms at most, not 20. Small heaps use G1. Shenandoah was given up, since it corrupted the heap. |
 | [Who can read the files](file-modes.md) | Folders and files are made for their owner alone, whatever the umask, and a server closes an older folder as it starts. |
 | [Fifteen million copies in 8 GB](full-size-memory.md) | UUIDs take 16 bytes, ranges get all that the heap can spare, and memory is freed in slices. |
 | [A cold start](cold-start.md) | Clients took a loading range for an outage. They now wait, and one full server restarts with no failed call. Loading is no faster, and pages as a stopgap lost again. |

@@ -81,7 +81,7 @@ One full server on three cores of a busy machine, `-Xmx5900m`, 950 a second:
 | ZGC | 0.4; 1.1 | 39 | 5.6 |
 | Generational Shenandoah | 4.7; 1.8 | 25 | 6.4 |
 
-That machine could not tell the last two apart by latency. ZGC was chosen because every JDK has it, and it took less memory. Machines of one or two cores keep Shenandoah, which was the cheaper there.
+That machine could not tell the last two apart by latency. ZGC was chosen because every JDK has it, and it took less memory. Machines of one or two cores kept Shenandoah, which was the cheaper there, until it [freed live objects](bugs/the-collector-freed-live-objects.md).
 
 | Fear | What we found |
 |---|---|

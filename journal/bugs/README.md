@@ -418,6 +418,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [The status said "drained" too early](status-said-drained-too-early.md)
 - [A search of a range that had stopped did not say why](stopped-range-gave-no-reason.md)
 - [Callers without a token filled a server's memory](strangers-filled-a-servers-memory.md)
+- [An overload ended a small server, whose collector had freed live objects](the-collector-freed-live-objects.md)
 - [`recover` missed a bad block in a range that a copy's log absorbs](survey-misses-a-bad-block-behind-a-merge.md)
 - [`meander check` blamed the client for the wait of its own threads](the-check-timed-its-own-threads.md)
 - [The checker blamed a cursor that a restore had ended](the-checker-blamed-a-cursor-that-a-restore-ended.md)

@@ -1,5 +1,6 @@
 package dev.meander.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,19 @@ class LauncherMemoryTest {
                 .start();
 
         assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8)).isEqualTo(mb);
+    }
+
+    /** Generational Shenandoah, which such servers once had, corrupts the heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 8})
+    void aServerGetsTheSameCollectorWithAnyNumberOfCores(int cores) throws IOException {
+        String script = "eval \"$(sed -n '/^add_server_flags/,/^}/p' ../meander)\"; memory_mb() { echo 4096; };"
+                + " nproc() { echo $0; }; JAVA_HOME=$1; add_server_flags; echo -n ${flags[@]}";
+        Process shell = new ProcessBuilder("bash", "-c", script, "" + cores, System.getProperty("java.home"))
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(shell.getInputStream().readAllBytes(), UTF_8)).isEqualTo("@/conf/collector.flags");
     }
 
     private static void write(Path file, String line) throws IOException {
