@@ -61,7 +61,8 @@ class UnsureItemFileTest {
         ItemName b = ItemName.of(rows.getLast().getName());
         String path = file.append(rows, 1);
 
-        assertThat(file.remove(List.of(path), name -> name.equals(a) ? 5 : 4)).isEqualTo(new Removed(Set.of(a), Set.of()));
+        assertThat(file.remove(List.of(path), name -> name.equals(a) ? 5 : 4))
+                .isEqualTo(new Removed(Set.of(a), Set.of()));
         assertThat(Files.readAllLines(Path.of(path))).singleElement().asString().contains("\"id\":\"b\"");
         assertThat(file.remove(List.of(path), _ -> 6)).isEqualTo(new Removed(Set.of(b), Set.of(path)));
         assertThat(dir).isEmptyDirectory();

@@ -1,6 +1,5 @@
 package dev.meander.sim.cluster;
 
-import java.util.function.ToLongFunction;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Throwables;
@@ -20,9 +19,9 @@ import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the shipped recovery, in a process of its own. Its methods run the world, so they are not for use in an event. */

@@ -48,13 +48,16 @@ final class DroppedLayers {
 
     /** Of the items in the ranges, only one whose home and ground have both gone back can have missed a drop on both. */
     private CompletableFuture<Void> readOlderCuts(Session session, RangeMetas ranges, boolean ofAnyAge) {
-        OptionalLong oldestMissed = ofAnyAge ? OptionalLong.of(0) : ranges.in(Span.HOMES).stream()
-                .filter(RangeMetas::isRevived)
-                .map(RecoveryReply::getMeta)
-                // A cut is no lower than the mark that any home had when it closed the layer.
-                .mapToLong(home ->
-                        home.getCutsList().stream().anyMatch(RangeMetas::isUnderWay) ? 0 : home.getMarkWhenLost())
-                .min();
+        OptionalLong oldestMissed = ofAnyAge
+                ? OptionalLong.of(0)
+                : ranges.in(Span.HOMES).stream()
+                        .filter(RangeMetas::isRevived)
+                        .map(RecoveryReply::getMeta)
+                        // A cut is no lower than the mark that any home had when it closed the layer.
+                        .mapToLong(home -> home.getCutsList().stream().anyMatch(RangeMetas::isUnderWay)
+                                ? 0
+                                : home.getMarkWhenLost())
+                        .min();
         if (oldestMissed.isEmpty()
                 || !session.revived().overlaps(Span.GROUND)
                 || ranges.in(Span.HOMES).stream()

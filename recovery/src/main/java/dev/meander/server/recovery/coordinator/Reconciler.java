@@ -295,7 +295,10 @@ final class Reconciler {
                             .anyMatch(each -> each.getKind() == Evidence.Kind.ITEM && each.getVersion() > version))
                     .ifPresent(version -> putBack.put(name, version));
             Change row = found.get(suspect.name());
-            Change rescued = row != null && row.getVersion() >= itemRepair.wanted() && !drops.covers(name, row.getVersion()) ? row : null;
+            Change rescued =
+                    row != null && row.getVersion() >= itemRepair.wanted() && !drops.covers(name, row.getVersion())
+                            ? row
+                            : null;
             if (rescued != null && (unsure.contains(suspect.name()) || mayBeDeleted(suspect, rescued))) {
                 if (!suspect.hasRowInFile()) {
                     unsureRows.add(rescued);

@@ -1,6 +1,5 @@
 package dev.meander.server.recovery.coordinator;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,8 @@ final class Report {
     /** These versions are back on the ground, or will be founded with it, so an import of their items' unsure rows could only set them back further. */
     void putBack(Map<ItemName, Long> versions) {
         if (!versions.isEmpty()) {
-            damageLists.returned(versions.keySet(), file.remove(damageLists.files(), name -> versions.getOrDefault(name, 0L)));
+            damageLists.returned(
+                    versions.keySet(), file.remove(damageLists.files(), name -> versions.getOrDefault(name, 0L)));
         }
     }
 

@@ -1,11 +1,10 @@
 package dev.meander.server.recovery.coordinator;
 
-import java.util.function.ToLongFunction;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Change;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Where a run puts the rows that it is unsure of. Each is a kept row, a change that is called off, or on a copy that is not the best. The new ranges will
