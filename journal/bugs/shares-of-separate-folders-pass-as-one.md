@@ -8,11 +8,9 @@
 
 **Fix.** Unnamed shares count as one only if their manifests show that they were written into one folder. Others need `--mixed-shares`, and `backup` says so beforehand.
 
-No rule about times can tell the two cases apart. Shares of 0.3.0 record no folder, and still go by their times alone, since every such backup would otherwise be refused.
+No rule about times can tell the two cases apart, since the shares of one backup, taken in turn, may have the very same bytes as those of two.
+Shares of 0.3.0 record no folder. At first they still went by their times alone, so that whole backups of 0.3.0 needed no option. Since 0.7.0 they need it too: only their owner can know, and they still open whole.
 
-Refusing them was tried. `ReleasedBackupTest` then failed on a whole backup that 0.3.0 wrote, and no rule can refuse less: the shares of one backup, taken in turn, may have the very same bytes.
-For the same reason such a set holds what a backup promises, which is every item as of some moment since its first share began.
+**Cost.** Shares for separate folders need `--name`. Those that 0.4.0 or 0.5.0 wrote without one, and all of 0.3.0, need `--mixed-shares`.
 
-**Cost.** Shares for separate folders need `--name`. Those that 0.4.0 or 0.5.0 wrote without one need `--mixed-shares`.
-
-**Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName`. `ReleasedBackupTest.aShareOfABackupThatWasTakenMinutesLaterIsRefused` shows the case of 0.3.0, and is expected to fail.
+**Test.** `BackupCommandsTest.sharesFromSeparateFoldersNeedAName` and `ReleasedBackupTest`.

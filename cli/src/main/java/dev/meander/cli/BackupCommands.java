@@ -119,7 +119,7 @@ final class BackupCommands {
 
         @Option(
                 names = "--mixed-shares",
-                description = "Accept shares that seem to be of different backups of one cluster.")
+                description = "Accept shares that may be of different backups of one cluster.")
         private boolean mixedShares;
 
         Load() {

@@ -38,8 +38,13 @@ final class Siblings {
     private static Optional<String> strangers(List<Manifest> shares) {
         for (Manifest one : shares) {
             for (Manifest other : shares) {
-                if (!one.share().equals(other.share()) && one.beside() != null && !one.saw(other) && !other.saw(one)) {
-                    return mismatch(one, other, "they were written into separate folders, without a --name");
+                if (!one.share().equals(other.share()) && !one.saw(other) && !other.saw(one)) {
+                    return mismatch(
+                            one,
+                            other,
+                            one.beside() == null
+                                    ? "0.3.0 wrote them, and recorded nothing to tell by"
+                                    : "they were written into separate folders, without a --name");
                 }
             }
         }
@@ -65,6 +70,6 @@ final class Siblings {
 
     private static Optional<String> mismatch(Manifest one, Manifest other, String why) {
         return Optional.of(one.share().manifestFile() + " and " + other.share().manifestFile()
-                + " seem to be of different backups: " + why);
+                + " may be of different backups: " + why);
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.meander.testkit.KnownIssue;
 import dev.meander.transfer.Row;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ class ReleasedBackupTest {
     void isWholeAndHasEveryItem(@TempDir Path dir) throws IOException {
         unpack(dir);
 
-        Contents backup = Contents.check(dir, 2);
+        Contents backup = Contents.check(dir, 2, true);
         List<Row> rows = new ArrayList<>();
         for (int part = 0; part < backup.parts(); part++) {
             backup.read(part, rows::add);
@@ -58,9 +57,8 @@ class ReleasedBackupTest {
                         own.parts())
                 .write(dir);
 
-        KnownIssue.shows(
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> Contents.check(dir, 2)).hasMessageContaining("different backups"));
+        assertThatThrownBy(() -> Contents.check(dir, 2))
+                .hasMessageContainingAll("different backups", "0.3.0", "--mixed-shares");
     }
 
     private void unpack(Path dir) throws IOException {

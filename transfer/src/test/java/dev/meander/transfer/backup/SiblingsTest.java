@@ -43,7 +43,7 @@ class SiblingsTest {
     }
 
     private static Manifest share(int number, @Nullable String name, int fromMinute, int toMinute) {
-        return share("id" + number, number, name, null, fromMinute, toMinute);
+        return share("id" + number, number, name, Map.of(1, "id1", 2, "id2", 3, "id3"), fromMinute, toMinute);
     }
 
     private static Manifest share(
