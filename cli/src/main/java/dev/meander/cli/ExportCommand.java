@@ -44,7 +44,8 @@ final class ExportCommand extends ClientCommand {
 
     @Option(
             names = "--format",
-            description = "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name, or csv.")
+            description =
+                    "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name, or csv if that has no ending.")
     private @Nullable Format format;
 
     private static final long FEW_BYTES = 8 << 20;
@@ -64,6 +65,12 @@ final class ExportCommand extends ClientCommand {
                                 .contains(PosixFilePermission.OWNER_WRITE),
                 "%s is not open for writing",
                 file);
+        Optional<String> foreign = Format.foreignEnding(file.toString());
+        checkArgument(
+                format != null || foreign.isEmpty(),
+                "export cannot write .%s files. End the name in .csv, .tsv, .geojson, .geojsonl or .jsonl, perhaps with"
+                        + " .gz, or give --format. For other formats, convert an export, as with ogr2ogr FILE items.geojsonl",
+                foreign.orElse(""));
         String summary;
         try (MeanderClient client = cluster.connect();
                 Progress progress = new Progress(terminal(), written::get, () -> 0)) {

@@ -2,13 +2,29 @@ package dev.meander.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.transfer.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTargetTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"x.parquet", "x.GPKG", "x.geoparquet", "x.xlsx", "x.csv.zst", "x.7z", "x.fgb.gz"})
+    void theNameOfAnotherFormatIsRefusedBeforeAnythingIsWritten(String name, @TempDir Path dir) {
+        Run.on(dir, "export", dir.resolve(name)).exits(Exit.INVALID, "export cannot write");
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"items", "a.b/items.gz", "items.txt", "items.2027-01-10", "items.1", "tmp.Xa3Fk29Lq1"})
+    void aNameThatPromisesNoFormatIsTaken(String name) {
+        assertThat(Format.foreignEnding(name)).isEmpty();
+    }
+
     @Test
     void theNamesOfOpenFilesAreWrittenAsTheShellOpenedThem(@TempDir Path dir) throws IOException, InterruptedException {
         Path cluster = dir.resolve("cluster");
