@@ -118,7 +118,6 @@ An earlier try of the first load told nothing: its host withheld 40% of the proc
 - From reading: `BulkLoad.writeRest` keeps a load's first deadline, which its inserts may renew. `HomeWalk` does not size its pages by the heap.
 - A `recover` that is killed just after "Saving the items" can leave a file of unsure items that the last report does not name.
 - A disk with no byte free once stalled two ranges for 2 s each, 6 to 10 s after its syncs had stopped.
-- `import` reads ` 80`, a Unicode minus and `1,5E+03` as texts with no note, and a column `ttl_s (hours)` as seconds.
 - `GoodputScenarioTest` with six servers fails with one of seeds 1 to 8. It and `StormScenarioTest` may tip with any change of timing.
 - One run of large patches found 1,500 items missing. Its loader ignored failures and began before the servers ran. With a loader that checks, none was missing.
 - The first case of `SurgeScenarioTest` moves no replica, so its limit on the last move checks nothing.

@@ -69,6 +69,12 @@ final class ImportCommand extends ClientCommand implements Report {
     private List<String> fieldColumns = new ArrayList<>();
 
     @Option(
+            names = "--text-column",
+            paramLabel = "[NAME=]C",
+            description = "Likewise, but always as a text, exactly as written: for postcodes, versions and the like.")
+    private List<String> textColumns = new ArrayList<>();
+
+    @Option(
             names = "--items",
             paramLabel = "PATH",
             description = "In JSON, read only the items at this path, such as data.stations; may be repeated.")
@@ -338,7 +344,15 @@ final class ImportCommand extends ClientCommand implements Report {
                 verbatim,
                 fieldColumns,
                 new Overrides(
-                        items, skipped, assumeWgs84, sideColumns, southPositive, westPositive, shortRows, decimalMark));
+                        items,
+                        skipped,
+                        assumeWgs84,
+                        sideColumns,
+                        southPositive,
+                        westPositive,
+                        shortRows,
+                        decimalMark,
+                        textColumns));
     }
 
     private boolean isInput() {

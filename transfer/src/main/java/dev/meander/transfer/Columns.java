@@ -207,6 +207,14 @@ final class Columns {
                 .count();
     }
 
+    /** Throws unless the heading of the times to live leaves them seconds. */
+    void requireSeconds(boolean chosen) {
+        Place place = positions.get(Field.TTL);
+        if (place != null) {
+            Heading.requireSeconds(place.name(names), chosen);
+        }
+    }
+
     /** Empty if the field has no column. */
     String name(Field field) {
         Place place = positions.get(field);

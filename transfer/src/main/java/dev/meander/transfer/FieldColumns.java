@@ -7,45 +7,44 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a row's fields, of its JSON object of fields and of the columns that {@code --field-column} names. */
+/** Makes a row's fields, of its JSON object of fields and of the columns that {@code --field-column} and {@code --text-column} name. */
 final class FieldColumns {
     private static final Pattern RENAMED = Pattern.compile("(\\w++)=(.++)");
     private static final CharMatcher OF_NAMES = CharMatcher.forPredicate(
                     c -> c == '_' || (c < 128 && Character.isLetterOrDigit(c)))
             .precomputed();
 
-    /** A cell that is no number, though it reads as one: a telephone number, or a code such as 12E3. */
-    private static final Pattern CODE = Pattern.compile("\\+.*|\\d++[eE]\\d++");
-
-    /** As spreadsheets and R write them, and as Python does. */
-    private static final Set<String> BOOLEANS = Set.of("TRUE", "FALSE", "True", "False");
-
     /** @param name empty to go by the column's */
-    private record Wanted(String name, String column) {}
+    record Wanted(String name, String column, boolean asText) {
+        String flag() {
+            return asText ? "--text-column" : "--field-column";
+        }
+    }
 
     private final List<Wanted> wanted;
 
-    /** @param options each a column, or {@code NAME=COLUMN} */
-    FieldColumns(List<String> options) {
-        wanted = options.stream()
+    /** Each option is a column, or {@code NAME=COLUMN}. One that both lists have makes texts. */
+    FieldColumns(List<String> ofAnyType, List<String> ofTexts) {
+        wanted = Stream.concat(ofAnyType.stream(), ofTexts.stream())
+                .distinct()
                 .map(option -> {
                     Matcher renamed = RENAMED.matcher(option);
-                    return renamed.matches() ? new Wanted(renamed.group(1), renamed.group(2)) : new Wanted("", option);
+                    boolean text = ofTexts.contains(option);
+                    return renamed.matches()
+                            ? new Wanted(renamed.group(1), renamed.group(2), text)
+                            : new Wanted("", option, text);
                 })
-                .distinct()
                 .toList();
     }
 
-    /** As the options spell them. */
-    List<String> columns() {
-        return wanted.stream().map(Wanted::column).toList();
+    List<Wanted> wanted() {
+        return wanted;
     }
 
     /** Whether a field is made of the whole of this column. */
@@ -59,8 +58,8 @@ final class FieldColumns {
         return false;
     }
 
-    /** @param plainNumber see {@link TableNumbers#plain} */
-    Map<String, Object> of(Columns columns, List<String> cells, UnaryOperator<String> plainNumber) {
+    /** @param table null for JSON */
+    Map<String, Object> of(Columns columns, List<String> cells, @Nullable TableCells table) {
         JsonValue object = columns.value(Field.FIELDS, cells);
         boolean none = object == null || (object.isScalar() && object.text().isBlank());
         if (none && wanted.isEmpty()) {
@@ -73,7 +72,7 @@ final class FieldColumns {
                 throw new IllegalArgumentException(
                         "fields must be a JSON object; --fields-column '' leaves that column out");
             }
-            parsed.children().forEach(member -> put(fields, member.name, ofJson(member.name, member)));
+            parsed.children().forEach(member -> put(fields, member.name, ofJson(member.name, member, false)));
         }
         Map<String, Object> added = new TreeMap<>();
         for (Wanted field : wanted) {
@@ -85,10 +84,13 @@ final class FieldColumns {
                 if (added.containsKey(name)) {
                     throw new IllegalArgumentException("two columns would make the field " + Columns.quote(name)
                             + "; give one another name, as in "
-                            + Overrides.option("--field-column", "other=" + field.column));
+                            + Overrides.option(field.flag(), "other=" + field.column));
                 }
-                boolean typed = cells instanceof JsonRecord || !place.path().isEmpty();
-                put(added, name, typed ? ofJson(name, value) : ofCell(plainNumber.apply(value.text())));
+                if (table == null || !place.path().isEmpty()) {
+                    put(added, name, ofJson(name, value, field.asText));
+                } else if (!value.text().isEmpty()) {
+                    added.put(name, field.asText ? value.text() : table.field(place.column(), value.text()));
+                }
             }
         }
         fields.putAll(added);
@@ -107,27 +109,16 @@ final class FieldColumns {
         return Ascii.truncate(OF_NAMES.negate().trimAndCollapseFrom(given, '_'), Attributes.MAX_NAME_BYTES, "");
     }
 
-    private static @Nullable Object ofJson(String name, JsonValue given) {
+    private static @Nullable Object ofJson(String name, JsonValue given, boolean asText) {
         JsonValue value = given.unwrapped();
         if (!value.isScalar()) {
             throw new IllegalArgumentException(
                     "the field " + Columns.quote(name) + " must be a number, true, false or a text");
+        } else if (asText && !value.isNull()) {
+            return value.text();
         } else if (value.isNumber()) {
             return FieldValues.number(value.text());
         }
         return value.isNull() ? null : value.isBoolean() ? (Object) Boolean.valueOf(value.text()) : value.text();
-    }
-
-    /** A cell stays a text unless a number keeps all that it says. */
-    private static @Nullable Object ofCell(String cell) {
-        if (BOOLEANS.contains(cell)) {
-            return Boolean.valueOf(cell);
-        }
-        try {
-            Object value = cell.isEmpty() ? null : CODE.matcher(cell).matches() ? cell : FieldValues.guess(cell);
-            return value instanceof Number && !FieldValues.keepsAllDigits(cell) ? cell : value;
-        } catch (IllegalArgumentException tooManyDigits) {
-            return cell;
-        }
     }
 }

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Whether the name of a coordinate's column leaves its numbers signed WGS 84 degrees. A remark in brackets does only if
+ * Whether the name of a coordinate's column leaves its numbers signed WGS 84 degrees, and that of the times to live seconds. A remark in brackets does only if
  * every word of it is on a short list, so a spelling that nobody foresaw is refused.
  */
 final class Heading {
@@ -31,7 +31,33 @@ final class Heading {
     private static final Pattern OTHER_ENDING = Pattern.compile("(?i:(?:[\\W_]|lat|lon|lng|itude)"
             + "(?:w|west|south|rads?|radians?|dms|ddm|gon)|[\\W_]s)\\W*$|[a-z](?:W|West|S|South|Rad)$");
 
+    private static final Splitter LETTER_RUNS =
+            Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})").omitEmptyStrings();
+    private static final Pattern OTHER_UNIT = Pattern.compile(
+            "(?iu)(?:ttl)?(?:[mµun]s|[mµun]secs?|(?:milli|micro|nano)(?:s|secs?|seconds?)?|m|mins?|minut[eo][ns]?|h|hrs?"
+                    + "|hours?|stunden|heures|horas|d|days?|tagen?|jours|d[ií]as|weeks?|months?|years?)");
+    private static final Pattern OF_SECONDS =
+            Pattern.compile("(?i)s|secs?|seconds?|in|int|integer|float|double|number|numeric|required|optional");
+
     private Heading() {}
+
+    /**
+     * Throws if the name of a column of times to live has another unit than seconds.
+     *
+     * @param chosen whether an option names it, which settles a remark that names no known unit
+     */
+    static void requireSeconds(String name, boolean chosen) {
+        Matcher remark = REMARK.matcher(name);
+        if (LETTER_RUNS.splitToStream(name).anyMatch(OTHER_UNIT.asMatchPredicate())) {
+            throw new BadFileException("the column " + Columns.quote(name) + " does not hold seconds; convert its times"
+                    + " and name it ttl_s, or leave it out with --ttl-column ''");
+        } else if (!chosen
+                && remark.find()
+                && !LETTER_RUNS.splitToStream(remark.group()).allMatch(OF_SECONDS.asMatchPredicate())) {
+            throw new BadFileException("the column " + Columns.quote(name) + " may not hold seconds. If it does, give "
+                    + Overrides.option("--ttl-column", name));
+        }
+    }
 
     /** Why a column of this name cannot be taken for this field as it is, to follow the name in a message. */
     static Optional<String> doubt(Field field, String name) {

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * @param westPositive whether longitudes count towards the west
  * @param shortRows whether a row that ends early lacks nothing but its last cells
  * @param decimalMark of a table's fields and times to live: a point, a comma, or empty to go by its cells
+ * @param textColumns the columns that each become a field of texts, perhaps as {@code NAME=COLUMN}
  */
 public record Overrides(
         List<String> items,
@@ -28,8 +29,10 @@ public record Overrides(
         boolean southPositive,
         boolean westPositive,
         boolean shortRows,
-        String decimalMark) {
-    public static final Overrides NONE = new Overrides(List.of(), List.of(), false, List.of(), false, false, false, "");
+        String decimalMark,
+        List<String> textColumns) {
+    public static final Overrides NONE =
+            new Overrides(List.of(), List.of(), false, List.of(), false, false, false, "", List.of());
 
     public Overrides {
         checkArgument(List.of("", ".", ",").contains(decimalMark), "--decimal-mark is . or , and not %s", decimalMark);

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -61,7 +60,7 @@ final class Rows {
     private final Consumer<Row> sink;
     private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
-    private UnaryOperator<String> plainNumber = UnaryOperator.identity();
+    private @Nullable TableCells table;
     private long heldBytes;
     private long reports;
     private long good;
@@ -70,7 +69,7 @@ final class Rows {
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
         overrides = options.overrides();
-        fieldColumns = new FieldColumns(options.fieldColumns());
+        fieldColumns = new FieldColumns(options.fieldColumns(), overrides.textColumns());
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
@@ -86,7 +85,7 @@ final class Rows {
                 named.add(field.flag(), requireNonNull(chosen.get(field)));
             }
         }
-        fieldColumns.columns().forEach(column -> named.add("--field-column", column));
+        fieldColumns.wanted().forEach(field -> named.add(field.flag(), field.column()));
         overrides.sideColumns().forEach(column -> named.add("--side-column", column));
     }
 
@@ -103,18 +102,20 @@ final class Rows {
     /** From now on fields and times to live are read as this table writes its numbers. */
     TableNumbers numbersOf(Columns columns, char separator) {
         List<Integer> used = Stream.concat(
-                        fieldColumns.columns().stream().map(column -> columns.require("--field-column", column)),
+                        fieldColumns.wanted().stream()
+                                .filter(field -> !field.asText())
+                                .map(field -> columns.require(field.flag(), field.column())),
                         Columns.find(Field.TTL, columns.names, chosen).stream())
                 .filter(place -> place.path().isEmpty())
                 .map(Columns.Place::column)
                 .toList();
-        TableNumbers numbers = new TableNumbers(
-                columns, separator, overrides.decimalMark(), used, text -> note("separators", "", () -> text));
-        plainNumber = numbers::plain;
+        TableNumbers numbers = new TableNumbers(columns, separator, overrides.decimalMark(), used);
+        table = new TableCells(columns, numbers, text -> note("types", text, () -> text));
         return numbers;
     }
 
     private void checkHeadings(Columns columns) {
+        columns.requireSeconds(chosen.containsKey(Field.TTL));
         if (columns.doubt != null && !overrides.settlesSigns()) {
             throw new BadFileException(columns.doubt);
         }
@@ -322,9 +323,12 @@ final class Rows {
         }
         String id = name(line, columns.id(cells), guarded);
         byte[] value = value(line, columns, cells, guarded);
-        Map<String, Object> fields = fieldColumns.of(columns, cells, plainNumber);
+        Map<String, Object> fields = fieldColumns.of(columns, cells, table);
         String seconds = columns.get(Field.TTL, cells);
-        Duration ttl = ttl(seconds.isEmpty() || columns.hasPath(Field.TTL) ? seconds : plainNumber.apply(seconds));
+        Duration ttl = ttl(
+                seconds.isEmpty() || table == null || columns.hasPath(Field.TTL)
+                        ? seconds
+                        : table.number(columns.indexOf(Field.TTL), seconds));
         noteGaps(line, columns, cells, position);
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);

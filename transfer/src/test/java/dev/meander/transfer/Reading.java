@@ -52,7 +52,8 @@ final class Reading implements Report {
                         !given.removeAll("--south-positive").isEmpty(),
                         !given.removeAll("--west-positive").isEmpty(),
                         !given.removeAll("--short-rows").isEmpty(),
-                        String.join("", given.removeAll("--decimal-mark"))));
+                        String.join("", given.removeAll("--decimal-mark")),
+                        given.removeAll("--text-column")));
         assertThat(given.keySet()).as("unknown options").isEmpty();
         return of(name, text.replace('`', '"').getBytes(UTF_8), parsed);
     }
