@@ -92,6 +92,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A patch that `recover` had left out was answered as saved](a-patch-that-is-left-out-is-called-saved.md)
 - [A machine that was paused during an outage gave items early deadlines](a-pause-in-an-outage-expires-early.md)
 - [A pause of the control range's leader made old items late in a recovery](a-paused-control-leader-made-items-late.md)
+- [A predicate on a cast hid that Kafka's records lost their values](a-predicate-hid-lost-kafka-values.md)
 - [A put that timed out saved another item's value](a-put-in-doubt-saved-a-reused-array.md)
 - [With npm's `eventsource`, a quiet watch could not resume](a-quiet-watch-lost-its-cursor.md)
 - [The map gave every caller the position of a busy item](a-range-splits-at-its-busiest-item.md)
@@ -180,6 +181,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A bad first row was taken for a header](bad-first-row-taken-for-header.md)
 - [Batches for slow ground ended in doubt, and were not refused](batches-for-slow-ground-ended-in-doubt.md)
 - [A broken link refused writes if the range had been slow just before](broken-link-refuses-after-slow-spell.md)
+- [A table's cells changed their type without a word](cells-changed-type-without-a-word.md)
 - [With credentials, one wrong wall clock kept a cluster down](certificates-need-right-clock.md)
 - [Changing fences lost enters](changing-fences-lost-enters.md)
 - [One slow reader stalled other clients' writes](chase-stalls-writes.md)

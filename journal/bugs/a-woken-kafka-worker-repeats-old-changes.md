@@ -21,7 +21,17 @@ Whichever task is left catches up, and then goes back to the other's offset. Con
 **A hole in that fix.** A model tried six slices and the default flush interval. On waking, Connect's overdue flush saved the woken task's own offset, so it saw no rival and sent old changes for 2 s. The rebalance that stopped it moved the successor too, whose last commit overwrote the offset to go back to.
 Now a task that has stood for 10 s also keeps still for 5 s, whatever offset it sees. That costs 5 s after an outage or a pause of the connector. That model's script, which pauses a worker under heavy writes, still gives a wrong copy, probably from the records that the worker held.
 
-**Still open.** Old changes stay last if the woken worker sends some, and no task sees the offset that it then saves: it dies first, or that offset is overwritten. It sends some if it held a page at the pause, if its clock stood still, or if its worker takes over 5 s to stop it.
-No connector can end this. Connect sends a page without asking its task again, and if the worker then dies, only the topic shows it, which a task cannot read. A key of offsets for each task would end the overwriting. That was not tried, since it changes the released layout of offsets.
+**Why that was not enough.** Old changes stayed last if the woken worker sent some, and no task saw the offset that it then saved: it died first, or that offset was overwritten.
+No connector can end this. Connect sends a page without asking its task again, and if the worker then dies, only the topic shows it, which a task cannot read.
 
-**Test.** `RivalTasksTest`, `SourceTaskTest.whatAWokenWorkerHadBeenHandedIsUndone` and `aWokenTaskHandsOverNothingMore`. `soIsWhatItSentBeforeItDied` and `soIsWhatItSentJustBeforeItsSuccessorWasMoved` are expected to fail.
+**The fix that stands (0.7.0).** Only the broker can fence a producer, so a task now needs transactions, unless `meander.transactions.required=false` says otherwise. The watching of rivals is deleted: it made a wrong copy rarer, and could not be promised.
+
+| How to know that a worker has transactions | Verdict |
+|---|---|
+| Demand `exactly.once.support=required` in the connector's settings | Connect checks that only as settings are put, not when a worker's own change later. It would also refuse every sound connector of 0.6.0. |
+| Look for the worker's class on the stack | Rests on a private name. |
+| Watch which thread calls `commit` and `commitRecord` | Chosen. Changes wait for proof, so a Connect that never commits on the polling thread gets none. |
+
+The task holds its changes back until the first heartbeat has settled it. That costs milliseconds, or one interval with `transaction.boundary=interval`.
+
+**Test.** `SourceConnectorTest.aWorkerWithoutTransactionsGetsChangesOnlyIfTheConnectorAcceptsThat`, on a real worker, and `SourceTaskTest.noChangeIsHandedToAWorkerWithoutTransactions`.

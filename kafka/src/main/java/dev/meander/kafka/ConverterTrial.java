@@ -25,7 +25,7 @@ final class ConverterTrial {
     private final boolean plain;
     private volatile List<SourceRecord> samples = List.of();
 
-    /** @param plain whether changes are known to become plain structs, which a predicate may spare heartbeats */
+    /** @param plain whether changes may become plain structs in a transform that a predicate keeps from heartbeats */
     ConverterTrial(boolean plain) {
         this.plain = plain;
     }

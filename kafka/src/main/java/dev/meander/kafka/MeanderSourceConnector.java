@@ -81,6 +81,17 @@ public final class MeanderSourceConnector extends SourceConnector {
         return tasks;
     }
 
+    /** The offsets are Connect's alone, so they are only checked. Null resets one. */
+    @Override
+    public boolean alterOffsets(Map<String, String> config, Map<Map<String, ?>, @Nullable Map<String, ?>> offsets) {
+        offsets.forEach((partition, offset) -> {
+            if (offset != null) {
+                MeanderSourceTask.checkOffset(partition, offset);
+            }
+        });
+        return true;
+    }
+
     @Override
     public void stop() {
         if (alarm != null) {

@@ -36,7 +36,7 @@ public final class MeanderSourceTask extends SourceTask {
     /** Connect saves an offset only with a record, and the cursor of the last change would expire. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
-    private final RivalTasks rivals = new RivalTasks(System::nanoTime);
+    private final Transactions transactions = new Transactions();
 
     private @Nullable SourceConfig config;
     private @Nullable MeanderClient client;
@@ -57,9 +57,6 @@ public final class MeanderSourceTask extends SourceTask {
 
     private volatile boolean heartbeatDropped;
     private volatile boolean heartbeatUnreported;
-    private volatile @Nullable Thread poller;
-    private boolean transactionEnded;
-    private boolean transactional;
 
     @Override
     public String version() {
@@ -83,33 +80,25 @@ public final class MeanderSourceTask extends SourceTask {
         // An added slice has no offset of its own to fail on.
         savedOffset(partitionOf(0));
         takeSavedOffset();
-        trial = config.transforms().isEmpty()
-                ? null
-                : new ConverterTrial(config.transforms().leaveBytesInPlainStruct());
+        Transforms transforms = config.transforms();
+        trial = transforms.needTrial() ? new ConverterTrial(transforms.needPlainHeartbeats()) : null;
         client = config.connect();
     }
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
-        poller = Thread.currentThread();
+        boolean transactionEnded = transactions.polling();
         if (heartbeatDropped || (transactionEnded && heartbeatUnreported)) {
             throw new ConnectException(
                     "a transform has dropped a heartbeat, without which Connect saves no cursor. Give it a"
                             + " predicate that spares the topic " + heartbeatTopic());
         }
-        transactionEnded = false;
+        boolean fenced = !requireNonNull(config).getBoolean(SourceConfig.TRANSACTIONS) || transactions.areProven();
         ChangePage page = nextPage();
-        if (hasOffset
-                && !transactional
-                && rivals.forbidSending(() -> context.offsetStorageReader().offset(partition))) {
-            Thread.sleep(WAIT.toMillis());
-            return List.of();
-        }
-        if (trial != null && !trial.hasPassed() && !page.changes().isEmpty()) {
+        if (!page.changes().isEmpty() && !(fenced && (trial == null || trial.hasPassed()))) {
             page = pause(requireNonNull(cursor));
         }
-        Map<String, Object> behind = page.more() ? null : rivals.takeOffset();
-        cursor = behind == null ? page.cursor() : cursorOf(behind);
+        cursor = page.cursor();
         List<SourceRecord> records = new ArrayList<>();
         for (ItemChange change : page.changes()) {
             String after = page.cursors().get(records.size());
@@ -133,6 +122,7 @@ public final class MeanderSourceTask extends SourceTask {
     @Override
     public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
         if (record.topic().equals(heartbeatTopic())) {
+            transactions.recordReported();
             heartbeatUnreported = false;
             if (metadata == null) {
                 heartbeatDropped = true;
@@ -143,15 +133,11 @@ public final class MeanderSourceTask extends SourceTask {
     }
 
     /**
-     * Only a worker with transactions calls this between two polls on their thread. By then it has reported all records, unless
-     * it has dropped them all.
+     * By the end of a transaction, the worker has reported all its records, unless it has dropped them all.
      */
     @Override
     public void commit() {
-        if (Thread.currentThread().equals(poller)) {
-            transactionEnded = true;
-            transactional = true;
-        }
+        transactions.committed();
     }
 
     static Map<String, String> partitionOf(int slice) {
@@ -165,12 +151,15 @@ public final class MeanderSourceTask extends SourceTask {
     private SourceRecord record(String to, Struct key, Struct value, String after) {
         return new SourceRecord(
                 partition,
-                Map.of(CURSOR, after, SLICES, slices, RivalTasks.TASK, rivals.self),
+                Map.of(CURSOR, after, SLICES, slices),
                 to,
+                null,
                 ChangeStructs.KEY,
                 key,
                 ChangeStructs.VALUE,
-                value);
+                value,
+                // The producer would stamp it likewise, but only after the transforms.
+                System.currentTimeMillis());
     }
 
     private static ChangePage pause(String at) throws InterruptedException {
@@ -239,13 +228,21 @@ public final class MeanderSourceTask extends SourceTask {
         Map<String, Object> saved = savedOffset(partition);
         if (saved != null) {
             hasOffset = true;
-            cursor = cursorOf(saved);
+            checkOffset(partition, saved);
+            cursor = (String) saved.get(CURSOR);
         }
-        rivals.beginAt(saved);
     }
 
-    private static String cursorOf(Map<String, Object> offset) {
-        return (String) requireNonNull(offset.get(CURSOR));
+    /** Operators can write offsets too. Throws unless this is one that a task could have saved. */
+    static void checkOffset(Map<String, ?> partition, Map<String, ?> offset) {
+        if (partition.size() != 1
+                || !(partition.get("slice") instanceof String slice && slice.matches("0|[1-9]\\d*"))) {
+            throw new ConnectException("an offset's partition is such as {\"slice\": \"0\"}, not " + partition);
+        }
+        if (!(offset.get(CURSOR) instanceof String cursor && !cursor.isBlank())
+                || !(offset.get(SLICES) == null || offset.get(SLICES) instanceof String)) {
+            throw new ConnectException("an offset is such as {\"cursor\": \"...\", \"slices\": \"1\"}, not " + offset);
+        }
     }
 
     /** Throws if it is of another number of slices. */

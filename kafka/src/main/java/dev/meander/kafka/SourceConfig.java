@@ -6,8 +6,12 @@ import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.net.Security;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -22,6 +26,7 @@ final class SourceConfig extends AbstractConfig {
     static final String CURSOR = "meander.cursor";
     static final String SLICES = "meander.slices";
     static final String STALL = "meander.stall.ms";
+    static final String TRANSACTIONS = "meander.transactions.required";
     static final String TOPIC = "topic";
 
     /** By Connect's defaults, a lost worker's task may save no offset for 490 s, of which it is unassigned for 300. */
@@ -31,11 +36,13 @@ final class SourceConfig extends AbstractConfig {
     static final String SLICE = "meander.slice";
 
     static final String LOSES_VALUE =
-            "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string";
+            "after a transform, StringConverter cannot print bytes: begin with a Cast$Value of value:string,"
+                    + " without a predicate";
 
     private static final String MAX_TASKS = "tasks.max";
     private static final String CONVERTER = "value.converter";
     private static final String TOLERANCE = "errors.tolerance";
+    private static final String PRODUCER = "producer.override.";
 
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(SERVERS, ConfigDef.Type.STRING, Importance.HIGH, "Some servers, as HOST:PORT,...")
@@ -71,6 +78,12 @@ final class SourceConfig extends AbstractConfig {
                     Importance.LOW,
                     "How many tasks share the feed.")
             .define(
+                    TRANSACTIONS,
+                    ConfigDef.Type.BOOLEAN,
+                    true,
+                    Importance.MEDIUM,
+                    "With false, tasks run on workers without transactions, which may repeat changes and leave old ones last.")
+            .define(
                     STALL,
                     ConfigDef.Type.LONG,
                     DEFAULT_STALL_MILLIS,
@@ -98,15 +111,47 @@ final class SourceConfig extends AbstractConfig {
         if (getBoolean(SNAPSHOT) && !getString(CURSOR).isEmpty()) {
             conflicts.put(CURSOR, CURSOR + " needs " + SNAPSHOT + "=false");
         }
-        if (all.getOrDefault(CONVERTER, "").contains("StringConverter")
-                && transforms().leaveBytesInPlainStruct()) {
+        String converter = all.getOrDefault(CONVERTER, "").strip();
+        boolean prints = converter.matches("(.*\\.)?String(Converter)?");
+        if (prints && transforms().ofChanges() == Transforms.Fate.IN_PLAIN_STRUCT) {
             conflicts.put(CONVERTER, LOSES_VALUE);
+        } else if ((prints || converter.isEmpty()) && transforms().defeatTrial()) {
+            conflicts.put(
+                    CONVERTER,
+                    "a predicate may keep changes from the transform that casts or removes value, and then"
+                            + " StringConverter would lose it. Correct the predicate, or set " + CONVERTER
+                            + " to another");
         }
+        addProducerConflicts(all, conflicts);
         return conflicts;
     }
 
+    /** Connect's own settings of the producer keep each item's changes, in order. */
+    private void addProducerConflicts(Map<String, String> all, Map<String, String> conflicts) {
+        BiConsumer<String, String> refuse = (name, why) -> conflicts.put(PRODUCER + name, PRODUCER + name + " " + why);
+        BinaryOperator<String> setting = (name, otherwise) ->
+                all.getOrDefault(PRODUCER + name, otherwise).strip().toLowerCase(Locale.ROOT);
+        if (!Set.of("all", "-1").contains(setting.apply("acks", "all"))) {
+            refuse.accept("acks", "must be all: with fewer, a broker's failure loses changes");
+        }
+        boolean idempotent = getBoolean(TRANSACTIONS)
+                || setting.apply("enable.idempotence", "").equals("true");
+        String inFlight = "max.in.flight.requests.per.connection";
+        if (!idempotent && !setting.apply(inFlight, "1").equals("1")) {
+            refuse.accept(
+                    inFlight,
+                    "must be 1, or " + PRODUCER + "enable.idempotence true: a retry could leave an old change last");
+        }
+        if (!setting.apply("partitioner.class", "").isEmpty()) {
+            refuse.accept("partitioner.class", "must not be set: an item's changes could go to several partitions");
+        }
+        if (setting.apply("partitioner.ignore.keys", "").equals("true")) {
+            refuse.accept("partitioner.ignore.keys", "must be false: an item's changes would go to several partitions");
+        }
+    }
+
     Transforms transforms() {
-        return new Transforms(originalsStrings());
+        return new Transforms(originalsStrings(), getString(TOPIC), heartbeatTopic());
     }
 
     /** Connect does not validate again the settings that it has stored. */

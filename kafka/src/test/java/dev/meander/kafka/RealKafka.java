@@ -52,13 +52,14 @@ final class RealKafka implements AutoCloseable {
         start("kafka.Kafka", config.toString());
     }
 
-    Process startWorker() throws IOException {
+    @CanIgnoreReturnValue
+    Process startWorker(boolean withTransactions) throws IOException {
         Path config = Files.writeString(dir.resolve("worker.properties"), """
                 bootstrap.servers=%s
                 listeners=%s
                 plugin.path=%s
                 plugin.discovery=service_load
-                exactly.once.source.support=enabled
+                exactly.once.source.support=%s
                 group.id=connect
                 session.timeout.ms=6000
                 heartbeat.interval.ms=1000
@@ -72,7 +73,8 @@ final class RealKafka implements AutoCloseable {
                 offset.storage.partitions=1
                 status.storage.topic=statuses
                 status.storage.replication.factor=1
-                """.formatted(broker, worker, PLUGINS));
+                """.formatted(
+                        broker, worker, PLUGINS, withTransactions ? "enabled" : "disabled"));
         return start("org.apache.kafka.connect.cli.ConnectDistributed", config.toString());
     }
 

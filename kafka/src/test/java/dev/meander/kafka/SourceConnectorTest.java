@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
@@ -51,7 +52,7 @@ class SourceConnectorTest {
         try (RealKafka kafka = new RealKafka(dir);
                 KafkaConsumer<String, String> consumer = consumerOf(kafka)) {
             kafka.startBroker();
-            Process worker = kafka.startWorker();
+            Process worker = kafka.startWorker(true);
             cluster.start();
             try (MeanderClient client = cluster.connect()) {
                 moveAll(client);
@@ -71,7 +72,7 @@ class SourceConnectorTest {
                         worker.destroyForcibly().waitFor();
                     }
                 }
-                kafka.startWorker();
+                kafka.startWorker(true);
                 awaitAll(consumer);
 
                 cluster.kill();
@@ -98,6 +99,37 @@ class SourceConnectorTest {
                         "'large_integers':{'i':9223372036854775807}",
                         "'texts':{'t':'x'}",
                         "'booleans':{'b':true}");
+    }
+
+    @Test
+    void aWorkerWithoutTransactionsGetsChangesOnlyIfTheConnectorAcceptsThat(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of());
+        try (RealKafka kafka = new RealKafka(dir);
+                KafkaConsumer<String, String> consumer = consumerOf(kafka)) {
+            kafka.startBroker();
+            kafka.startWorker(false);
+            cluster.start();
+            try (MeanderClient client = cluster.connect()) {
+                Map<String, String> config = new HashMap<>(TRANSFORMED);
+                config.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
+                config.put("value.converter.schemas.enable", "false");
+                config.put("meander.snapshot", "false");
+                config.put("meander.cursor", client.changes(Feed.ofAllLayers()).cursor());
+                moveAll(client);
+                await("the worker", () -> create(kafka, cluster, "bikes", config));
+                await("a failure", () -> statusOf(kafka, "bikes").contains("does not use transactions"));
+                assertThat(consumer.listTopics()).doesNotContainKey("bikes");
+
+                config.put("meander.transactions.required", "false");
+                await("the worker", () -> create(kafka, cluster, "bikes", config));
+                await("the topic", () -> consumer.listTopics().containsKey("bikes"));
+                consumer.subscribe(List.of("bikes"));
+                awaitAll(consumer);
+            }
+        } finally {
+            cluster.kill();
+        }
     }
 
     private void moveAll(MeanderClient client) {

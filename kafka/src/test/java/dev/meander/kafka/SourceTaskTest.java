@@ -7,28 +7,27 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.Feed;
 import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
-import dev.meander.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.data.ConnectSchema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.runtime.distributed.DistributedConfig;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.apache.kafka.connect.source.SourceTaskContext;
@@ -44,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A real server. The test stands in for a worker without transactions, which saves offsets some time after their records. */
+/** A real server. The test stands in for a worker, mostly one without transactions, which saves offsets some time after their records. */
 class SourceTaskTest {
     private final Map<Map<String, ?>, Map<String, Object>> sent = new HashMap<>();
     private final Map<Map<String, ?>, Map<String, Object>> saved = new HashMap<>();
@@ -59,8 +58,13 @@ class SourceTaskTest {
         cluster = LocalCluster.create(dir.resolve("cluster"), 1, Map.of("history.mb", "1"));
         cluster.start();
         client = cluster.connect();
-        settings.putAll(
-                Map.of(SourceConfig.SERVERS, String.join(",", cluster.addresses()), SourceConfig.TOPIC, "bikes"));
+        settings.putAll(Map.of(
+                SourceConfig.SERVERS,
+                String.join(",", cluster.addresses()),
+                SourceConfig.TOPIC,
+                "bikes",
+                SourceConfig.TRANSACTIONS,
+                "false"));
     }
 
     @AfterEach
@@ -161,90 +165,89 @@ class SourceTaskTest {
     }
 
     @Test
-    void whatAWokenWorkerHadBeenHandedIsUndone() throws Exception {
-        SourceTask successor = sendAnOldPutLate();
-        saved.putAll(sent);
+    void noChangeIsHandedToAWorkerWithoutTransactions() throws Exception {
+        SourceTask task = startBehindAChange();
+        List<SourceRecord> first = task.poll();
+        assertThat(first).extracting(SourceRecord::topic).containsExactly("bikes.heartbeats");
+        assertThat(task.poll()).isEmpty();
 
-        pollUntilTheCopyIsEmpty(successor);
+        CompletableFuture.runAsync(() -> report(task, first.get(0))).join();
 
-        assertThat(idsInTopic).isEmpty();
+        assertThatThrownBy(task::poll)
+                .isExactlyInstanceOf(ConnectException.class)
+                .hasMessageContainingAll("exactly.once.source.support", "meander.transactions.required=false");
     }
 
     @Test
-    void soIsWhatItSentBeforeItDied() throws Exception {
-        pollUntilTheCopyIsEmpty(sendAnOldPutLate());
+    void changesFollowTheFirstTransaction() throws Exception {
+        SourceTask task = startBehindAChange();
+        report(task, task.poll().get(0));
+        task.commit();
 
-        KnownIssue.shows("the copy", () -> assertThat(idsInTopic).as("the copy").isEmpty());
+        assertThat(changes(task)).hasSize(1);
     }
 
-    /** The rebalance that stops the woken task moves its successor too, whose last offset is then saved last. */
-    @Test
-    void soIsWhatItSentJustBeforeItsSuccessorWasMoved() throws Exception {
-        var unused = sendAnOldPutLate();
-        Map<Map<String, ?>, Map<String, Object>> successors = Map.copyOf(saved);
-        saved.putAll(sent);
-        saved.putAll(successors);
-
-        pollUntilTheCopyIsEmpty(start(0, 1));
-
-        KnownIssue.shows("the copy", () -> assertThat(idsInTopic).as("the copy").isEmpty());
+    private SourceTask startBehindAChange() throws InterruptedException {
+        pollAndSave(start(0, 1));
+        put("one", 0);
+        settings.remove(SourceConfig.TRANSACTIONS);
+        return start(0, 1);
     }
 
-    private void pollUntilTheCopyIsEmpty(SourceTask task) throws InterruptedException {
-        for (int polls = 0; polls < 10 && !idsInTopic.isEmpty(); polls++) {
-            poll(task);
-        }
-    }
-
-    /** Returns the task that has taken over. */
-    private SourceTask sendAnOldPutLate() throws InterruptedException {
-        SourceTask paused = start(0, 1);
-        pollAndSave(paused);
-        put("deleted", 0);
-        List<SourceRecord> handedOver = paused.poll();
-        SourceTask successor = replaceAndDelete();
-        send(handedOver);
-        assertThat(idsInTopic).containsExactly("deleted");
-        return successor;
+    private static void report(SourceTask task, SourceRecord record) {
+        ((MeanderSourceTask) task).commitRecord(record, new RecordMetadata(new TopicPartition("t", 0), 0, 0, 0, 0, 0));
     }
 
     @Test
-    void aWokenTaskHandsOverNothingMore() throws Exception {
-        SourceTask paused = start(0, 1);
-        pollAndSave(paused);
-        poll(paused);
-        put("deleted", 0);
-        replaceAndDelete();
-        Thread.sleep(1000);
+    void anOffsetThatNamesItsTaskAsThoseOfEarlierReleasesDoIsFollowed() throws Exception {
+        pollAndSave(start(0, 1));
+        saved.replaceAll((slice, offset) -> Map.of("cursor", offset.get("cursor"), "slices", "1", "task", "8c1f"));
+        put("one", 0);
 
-        assertThat(paused.poll()).isEmpty();
+        assertThat(changes(start(0, 1))).hasSize(1);
     }
 
-    /** The earlier task was ahead, so to go on from its offset would leave the successor's repeats last. */
     @Test
-    void anOffsetThatIsSavedLateSkipsNothing() throws Exception {
-        SourceTask first = start(0, 1);
-        pollAndSave(first);
-        put("deleted", 0);
-        SourceTask second = start(0, 1);
-        List<SourceRecord> repeats = second.poll();
-        client.delete("bikes", "deleted");
-        pollAndSave(first);
-        send(repeats);
-        Thread.sleep(1000);
+    void anOffsetThatNoTaskCouldFollowIsRefused() {
+        MeanderSourceConnector connector = new MeanderSourceConnector();
+        assertThatThrownBy(() -> connector.alterOffsets(settings, Map.of(Map.of("slice", "0"), Map.of("at", "x"))))
+                .hasMessageContaining("cursor");
+        assertThatThrownBy(() -> connector.alterOffsets(settings, Map.of(Map.of("slice", 0), Map.of("cursor", "x"))))
+                .hasMessageContaining("partition");
+        assertThat(connector.alterOffsets(settings, Collections.singletonMap(Map.of("slice", "0"), null)))
+                .isTrue();
 
-        pollUntilTheCopyIsEmpty(second);
-
-        assertThat(idsInTopic).isEmpty();
+        saved.put(Map.of("slice", "0"), Map.of("at", "x"));
+        assertThatThrownBy(() -> start(0, 1)).isExactlyInstanceOf(ConnectException.class);
     }
 
-    @CanIgnoreReturnValue
-    private SourceTask replaceAndDelete() throws InterruptedException {
-        SourceTask successor = start(0, 1);
-        client.delete("bikes", "deleted");
-        pollAndSave(successor);
-        assertThat(idsInTopic).isEmpty();
-        return successor;
+    @Test
+    void aTransformSeesTheTimeOfARecord() throws Exception {
+        long before = System.currentTimeMillis();
+        put("one", 0);
+        SourceTask task = start(0, 1);
+        pollAndSave(task);
+
+        assertThat(changes(task).get(0).timestamp()).isBetween(before, System.currentTimeMillis());
+    }
+
+    @Test
+    void heartbeatsThatLoseTheirBytesFailNoTaskWhoseChangesDoNot() throws Exception {
+        settings.putAll(Map.of(
+                "transforms",
+                "drop,slim",
+                "transforms.drop.type",
+                ReplaceField.Value.class.getName(),
+                "transforms.drop.exclude",
+                "value",
+                "transforms.slim.type",
+                ReplaceField.Value.class.getName()));
+        SourceConfigTest.addPredicate(settings, "drop", "TopicNameMatches", ".*heartbeats", "true");
+        List<String> topic = new ArrayList<>();
+
+        sendOneChange(new StringConverter(), change -> change ? "value" : "ttl_ms", topic);
+
+        assertThat(topic).singleElement().asString().contains("id=one");
     }
 
     @Test
@@ -273,29 +276,10 @@ class SourceTaskTest {
         assertThatThrownBy(dropping::poll).hasMessageContaining("spares the topic bikes.heartbeats");
     }
 
-    @Test
-    void aTransformedValueMustBeCastForTheStringConverter() {
-        settings.put("value.converter", StringConverter.class.getName());
-        settings.put("transforms", "slim");
-        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms.ReplaceField$Value");
-        assertThat(refusals()).singleElement().asString().contains("value:string");
-        settings.put("transforms.cast.type", "org.apache.kafka.connect.transforms.Cast$Value");
-        settings.put("transforms.cast.spec", "value:string");
-        assertThat(refusals()).as("with a cast that is not listed").hasSize(1);
-        settings.put("transforms", "cast, slim");
-        assertThat(refusals()).isEmpty();
-    }
-
-    @Test
-    void aTransformIsAllowedWhereOnlyTheWorkerNamesTheConverter() {
-        settings.put("transforms", "slim");
-        settings.put("transforms.slim.type", ReplaceField.Value.class.getName());
-        assertThat(refusals()).isEmpty();
-    }
-
-    /** The second transform's name does not say what it does, and the third has a predicate that spares heartbeats. */
+    /** One transform's name does not say what it does. Each is also tried with a predicate that spares heartbeats. */
     @ParameterizedTest
-    @CsvSource({"ReplaceField$Value,true", "com.example.Slim,true", "ReplaceField$Value,false"})
+    @CsvSource({"ReplaceField$Value,true", "com.example.Slim,true", "ReplaceField$Value,false", "com.example.Slim,false"
+    })
     void noChangeIsSentThroughAWorkersConverterThatWouldLoseItsValue(String type, boolean ofHeartbeats) {
         settings.put("transforms", "slim");
         settings.put("transforms.slim.type", type);
@@ -335,38 +319,32 @@ class SourceTaskTest {
         assertThat(topic).singleElement().asString().contains("id=one");
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "ExtractField,field,id,0",
-        "ExtractField,field,value,1",
-        "ReplaceField,include,'id, lat',0",
-        "ReplaceField,include,'id, value',1",
-        "ReplaceField,renames,value:string_value,1",
-        "HoistField,field,change,0",
-        "ReplaceField,exclude,ttl_ms,1"
-    })
-    void onlyATransformThatKeepsTheValueMustCastIt(String type, String setting, String fields, int refusals) {
-        settings.put("value.converter", StringConverter.class.getName());
-        settings.put("transforms", "slim");
-        settings.put("transforms.slim.type", "org.apache.kafka.connect.transforms." + type + "$Value");
-        settings.put("transforms.slim." + setting, fields);
-        assertThat(refusals()).hasSize(refusals);
+    private void sendOneChange(Converter converter, String excluded, boolean ofHeartbeats, List<String> topic)
+            throws InterruptedException {
+        if (!ofHeartbeats) {
+            SourceConfigTest.addPredicate(settings, "slim", "TopicNameMatches", "bikes", "false");
+        }
+        sendOneChange(converter, change -> change || ofHeartbeats ? excluded : "", topic);
     }
 
-    /** It is there for the task's first poll. */
-    private void sendOneChange(Converter converter, String excluded, boolean ofHeartbeats, List<String> topic)
+    /**
+     * It is there for the task's first poll.
+     *
+     * @param excluded the field that a transform leaves out, by whether the record is a change; empty for no transform
+     */
+    private void sendOneChange(Converter converter, Function<Boolean, String> excluded, List<String> topic)
             throws InterruptedException {
         settings.put(SourceConfig.SNAPSHOT, "false");
         settings.put(SourceConfig.CURSOR, client.changes(Feed.ofAllLayers()).cursor());
         put("one", 3);
         converter.configure(Map.of(), false);
         SourceTask task = start(0, 1);
-        try (ReplaceField<SourceRecord> slim = new ReplaceField.Value<>()) {
-            slim.configure(Map.of("exclude", excluded));
-            for (int polls = 0; polls < 10 && topic.isEmpty(); polls++) {
-                for (SourceRecord record : task.poll()) {
+        for (int polls = 0; polls < 10 && topic.isEmpty(); polls++) {
+            for (SourceRecord record : task.poll()) {
+                try (ReplaceField<SourceRecord> slim = new ReplaceField.Value<>()) {
                     boolean change = record.topic().equals("bikes");
-                    SourceRecord out = change || ofHeartbeats ? slim.apply(record) : record;
+                    slim.configure(Map.of("exclude", excluded.apply(change)));
+                    SourceRecord out = excluded.apply(change).isEmpty() ? record : slim.apply(record);
                     byte[] bytes = converter.fromConnectData(out.topic(), out.valueSchema(), out.value());
                     task.commitRecord(
                             record, new RecordMetadata(new TopicPartition(out.topic(), 0), 0, 0, 0, 0, bytes.length));
@@ -376,29 +354,6 @@ class SourceTaskTest {
                 }
             }
         }
-    }
-
-    /** The worker dies just before it would save an offset, and its successor takes as long to save the first. */
-    @Test
-    void aLostWorkersTaskSavesAnOffsetBeforeTheConnectorFails() {
-        Map<String, ?> worker = new DistributedConfig(Map.of(
-                        "bootstrap.servers", "localhost:1",
-                        "group.id", "workers",
-                        "config.storage.topic", "configs",
-                        "offset.storage.topic", "offsets",
-                        "status.storage.topic", "statuses",
-                        "key.converter", StringConverter.class.getName(),
-                        "value.converter", StringConverter.class.getName()))
-                .values();
-        long silence = Stream.of(
-                        DistributedConfig.OFFSET_COMMIT_INTERVAL_MS_CONFIG,
-                        DistributedConfig.SESSION_TIMEOUT_MS_CONFIG,
-                        DistributedConfig.SCHEDULED_REBALANCE_MAX_DELAY_MS_CONFIG,
-                        DistributedConfig.REBALANCE_TIMEOUT_MS_CONFIG,
-                        DistributedConfig.OFFSET_COMMIT_INTERVAL_MS_CONFIG)
-                .mapToLong(name -> Long.parseLong(String.valueOf(worker.get(name))))
-                .sum();
-        assertThat(new SourceConfig(settings).getLong(SourceConfig.STALL)).isGreaterThan(silence);
     }
 
     @Test
