@@ -1,6 +1,6 @@
 # A feed went on past a restore without a barrier
 
-Fixed but for the cases at the end.
+Fixed in three steps. What no fix can reach is at the end.
 
 ## Found by
 
@@ -43,26 +43,42 @@ A server's feeds need the control range once after its start, after a leap, and 
 
 Some 12 characters in a cursor, 2 bytes in each recorded entry, and 20 for each silence in a recorded range's meta. It works from `meander upgrade` on.
 
-## Left open
+## Third fix
 
-The cursor still goes on in these cases, which a barrier rules out.
+One case was left: the undone change was under way at the instant of the copy, and the cursor had seen no later one.
 
-- The copies are from before `meander upgrade`. Their ranges log nothing that 0.5.0 could not read.
-- The undone change was under way at the instant of the copy, and the cursor has seen no later one.
-
-The first cannot be fixed. A cursor of 0.5.0 is the same whether or not its last changes are in the copies, and to a leader of 0.5.0 the restore is a restart.
-
-The second was reproduced in the simulator. One range is slow to log a change, and another logs a later one before the copy. The cursor's last record is then in the copies. The item's home had logged the first change too, and makes it again,
-so the feed gives it twice with one version. These fixes were worked out on paper, and none was built:
+It was reproduced in the simulator. One range is slow to log a change, and another logs a later one before the copy. The cursor's last record is then in the copies. The item's home had logged the first change too, and makes it again,
+so the feed gives it twice with one version. These were worked out on paper:
 
 | Way | Verdict |
 |---|---|
 | Expire a cursor that is past the saved ceilings too | Misses one that was last used within 4 s of the copy. |
 | A digest of each range's last record | A range may get a record between its reply and another's, so an ordinary restart would end good cursors. |
 | Each leader logs an empty record after its last, before it closes that time | Two servers' clocks differ by about as much as a commit takes, so the window stays. |
-| The client has an empty record logged after each round, before it delivers | Right for copies of one instant. But each delivery of every feed and watch waits for a write, and a range with full disks stops them. |
+| The client has an empty record logged after each round, before it delivers | **Built.** Right for copies of one instant. Each delivery waits for a write. Full disks do not stop it, since it may use their reserve. |
 | The cursor has the last record of each range | Right. But it grows with the ranges, and must follow their splits and merges. |
+| The cursor has a checksum of its last minute, which is read again when the timeline changes | No minute is enough: an entry can be under way for as long as its leader is down. And a quiet feed's last records leave the history after an hour, while the timeline changes twice a day. |
+| The sum of all ranges' last times, from a second round that only reads | Right, and needs no write. But watches share their rounds, and each would need the sum over its own ground. |
+| A new timeline for each delivery | Right, and it would replace the silences. But all feeds would then stand and fall with the control range. |
+
+The cause is that no set of changes of one range implies those of another. So a cursor must name either all that were concurrent, or one entry that came after them all.
+That entry is the cursor's *milestone* (`Milestones`). It goes to the range that has just given the last change, and takes a time in that range's silences. The cursor has that time, a cell and its timeline.
+When the timeline changes, the client asks the cell's range for it, logs a new one, and reads again what it had read meanwhile. A barrier needs none, since its timeline begins after all writes.
+
+Two things went wrong on the way:
+
+- A milestone first counted as the range's last record. A quiet range needs no history, so that ended good cursors where a server had lost its own. It now has a time apart.
+- A watch's reader counted the wait for the milestone as part of its round. On a slow link every round then seemed stalled, and none ended.
+
+It costs a feed or a watch one round trip and one commit for each delivery, and a cursor some 35 characters. All watches of one reader share a milestone, so when the timeline changes, a watch needs a range that may lie outside its area.
+
+## What no fix can reach
+
+- **Copies from before `meander upgrade`.** An older release's cursor is the same whether or not its last changes are in the copies, and to that release's leader the restore is a restart.
+  A cursor of 0.6.0 gets a milestone with its first call after the upgrade, and has the first two fixes until then.
+- **Clocks that differ by more than a commit takes, and a merge.** A merged range is silent only while both parts were. So if the milestone's range merges between the restore and the cursor's next call, a later record of the neighbour would hide the loss.
+  That record was logged before the copy, and the milestone at least a commit and a round trip after it. The causal clocks of servers that talk differ by one message's delay. This was reasoned, and has not been seen.
 
 ## Test
 
-`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. `FeedScenarioTest.soShouldOneThatIsBehindThem` and `andSoShouldOneWhoseUndoneChangeWasUnderWay` show the open cases, and are expected to fail.
+`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. For the third: `FeedScenarioTest.aRestoreEndsAFeedAndAWatchWhoseUndoneChangeWasUnderWayAsTheDisksWereCopied`, and the mutations `*-milestone*`.

@@ -27,6 +27,7 @@ import dev.meander.sim.check.Read;
 import dev.meander.sim.check.Watching;
 import dev.meander.sim.cluster.BarrierCommands;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.cluster.Rollout;
 import dev.meander.sim.cluster.Operator;
 import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
@@ -720,9 +721,33 @@ class FeedScenarioTest {
         assertThat(follower.catchUp()).hasMessageContaining("restored");
     }
 
+    @Test
+    void aCursorFromBeforeTheUpgradeGoesOnAndIsThenEndedByARestore() {
+        Stage stage = Stage.atVersion(4, 35, 3, Map.of());
+        Follower follower = follow(stage, false);
+        stage.put(bike(0), PARIS);
+        assertThat(follower.catchUp()).isNull();
+        upgrade(stage);
+        List<Boolean> milestones = new ArrayList<>();
+        var _ = stage.cluster.network.tap(
+                (_, _, message) -> milestones.add(message.getHistory().getAddMilestone()));
+        restartAll(stage);
+        stage.put(bike(1), PARIS);
+        assertThat(follower.catchUp()).isNull();
+        assertThat(follower.given().changes).hasSize(2);
+        assertThat(milestones).contains(true);
+        Map<Machine, DiskImage> copies = copyDisks(stage, 0);
+        stage.put(bike(2), PARIS);
+        assertThat(follower.catchUp()).isNull();
+
+        restore(stage, copies);
+
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+    }
+
     /** The later of two records is in the copies, and the earlier is not, since its range was slow to log it. */
     @Test
-    void andSoShouldOneWhoseUndoneChangeWasUnderWay() {
+    void aRestoreEndsAFeedAndAWatchWhoseUndoneChangeWasUnderWayAsTheDisksWereCopied() {
         Stage stage = twoCities(25, 6, NO_MERGES);
         List<Machine> slow = stage.cluster.machines.subList(0, 3);
         List<Machine> others = stage.cluster.machines.subList(3, 6);
@@ -732,6 +757,9 @@ class FeedScenarioTest {
         stage.place(IN_SYDNEY, others);
         stage.place(IN_PARIS, slow);
         Follower follower = follow(stage, false);
+        Watcher watcher = watchAll(stage);
+        Watcher resumed = watchAll(stage);
+        List.of(watcher, resumed).forEach(each -> each.follow(true, 0));
         stage.world.runFor(2 * SECONDS);
         slow.forEach(machine -> machine.drive.syncNanos = 400 * MILLIS);
         var underWay = stage.client.client.write(Write.put("bikes", "b0", PARIS.lat(), PARIS.lon(), new byte[0]));
@@ -742,15 +770,18 @@ class FeedScenarioTest {
         assertThat(follower.catchUp()).isNull();
         assertThat(follower.given().changes).hasSize(2);
         slow.forEach(machine -> machine.drive.syncNanos = MILLIS);
+        stage.world.runFor(2 * SECONDS);
+        assertThat(List.of(watcher, resumed))
+                .allSatisfy(each -> assertThat(each.given.events).hasSize(2));
+        resumed.stop();
         stage.cluster.network.setCensor(message -> message);
 
         restore(stage, copies);
 
         // The item's home had logged the put, and makes it again.
-        KnownIssue.shows("the changes given", () -> {
-            var _ = follower.catchUp();
-            assertThat(follower.given().changes).as("the changes given").hasSize(2);
-        });
+        assertThat(follower.catchUp()).hasMessageContaining("restored");
+        assertThat(resumed.catchUp()).hasMessageContaining("restored");
+        assertThat(watcher.hasExpired()).isTrue();
     }
 
     @Test
@@ -834,7 +865,7 @@ class FeedScenarioTest {
         String ofCircle = call(stage, BIKES.inCircle(1, 2, 3).after(cursor)).cursor();
 
         assertThat(stage.cluster.ranges(Span.GROUND)).hasSizeGreaterThan(20);
-        assertThat(cursor).hasSizeLessThan(50);
+        assertThat(cursor).hasSizeLessThan(80);
         Map.of(
                         "another layer", Feed.of("shops").after(cursor),
                         "another slice", BIKES.after(ofSlice),
@@ -872,6 +903,20 @@ class FeedScenarioTest {
                 .allSatisfy(page -> assertThat(
                                 call(stage, BIKES.after(page.join().cursor())).changes())
                         .isEmpty());
+    }
+
+    private static void upgrade(Stage stage) {
+        for (Machine machine : stage.cluster.machines) {
+            machine.stop(false);
+            machine.install(Rollout.NEW, _ -> {}, (_, _) -> {});
+            machine.start();
+            stage.world.runFor(2 * SECONDS);
+        }
+        stage.cluster.await("the upgrade", 30, () -> {
+            var _ = stage.client.client.control(Rollout.UPGRADE);
+            return stage.cluster.machines.stream()
+                    .allMatch(machine -> machine.host().version().saved() == Rollout.NEW.newest());
+        });
     }
 
     private static Stage twoCities(long seed, int servers, Map<String, String> settings) {

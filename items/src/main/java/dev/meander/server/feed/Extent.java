@@ -7,6 +7,7 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.SpanSums;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** For which of a request's keys this server can give the history just now, and up to which time. */
 final class Extent {
@@ -47,6 +49,7 @@ final class Extent {
 
     private final Set<RangeHint> hints = new LinkedHashSet<>();
     private final long arrivedNanos;
+    private @Nullable Replica answering;
     private boolean early;
     private boolean undone;
 
@@ -91,6 +94,12 @@ final class Extent {
     /** Whether the request's time has not come yet, as only after a restore, or is too long ago to rule one out. */
     boolean isUndone() {
         return undone;
+    }
+
+    /** The last range that it answers for as leader. */
+    @Nullable
+    Replica answering() {
+        return answering;
     }
 
     private long sumOf(List<Span> spans) {
@@ -166,6 +175,11 @@ final class Extent {
         undone |= request.getLastRecord() != 0
                 && !isFirst()
                 && !replica.state().history().remembers(request.getAfter());
+        undone |= request.getCheckMilestone() != 0 && replica.state().history().mayLack(request.getCheckMilestone());
+        answering = replica;
+        if (services.version().current() >= Protocol.SINCE_0_7) {
+            reply.setMilestone(Math.max(reply.getMilestone(), replica.state().history().lastEntry()));
+        }
         if (isFirst() || last <= request.getAfter()) {
             return;
         }

@@ -2,12 +2,20 @@ package dev.meander.server.feed;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Leadership;
+import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.history.Lineage;
+import dev.meander.server.reconfig.Barriers;
+import dev.meander.wire.Command;
+import dev.meander.wire.HistoryMark;
+import dev.meander.wire.StepRequest;
+import org.jspecify.annotations.Nullable;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HistoryReply;
@@ -38,6 +46,11 @@ public final class HistoryService {
     private static final long TURN_NANOS = 200_000;
 
     private static final int BURST_TURNS = 32;
+
+    private static final Command MILESTONE = Command.newBuilder()
+            .setSteps(StepRequest.getDefaultInstance())
+            .setHistory(HistoryMark.newBuilder().setMilestone(true))
+            .build();
 
     private final Services services;
     private final Replicas replicas;
@@ -106,6 +119,9 @@ public final class HistoryService {
         private final HistoryRequest request;
         private final Caller caller;
 
+        /** The range that has logged the milestone which the request asks for. */
+        private @Nullable Replica logger;
+
         Read(HistoryRequest request, Caller caller) {
             this.request = request;
             this.caller = caller;
@@ -145,6 +161,11 @@ public final class HistoryService {
                                 this::awaitTurn);
                 return;
             }
+            Replica range = extent.answering();
+            if (request.getAddMilestone() && range != null && !range.equals(logger) && !isMarked(range)) {
+                addMilestone(range);
+                return;
+            }
             Lineage lineage = timelines.known();
             if (!lineage.has(request.getTimeline()) || !lineage.covers(extent.reached)) {
                 timelines.fetch(extent.reached, this::fetched);
@@ -167,6 +188,27 @@ public final class HistoryService {
                 attempt();
             };
             new HistoryScan(services.loop(), replicas.history, request, extent.keys, extent.reply, done, lost).resume();
+        }
+
+        /** It may use the disks' reserve, so that full disks stop no feed. */
+        private void addMilestone(Replica range) {
+            Leadership leader = range.leadership().orElseThrow();
+            Failure obstacle = leader.obstacleBesideRoom();
+            Consumer<@Nullable Object> logged = _ -> services.loop().execute(() -> {
+                logger = range;
+                attempt();
+            });
+            Runnable lost = () -> end(Wire.failed(Failure.Code.UNAVAILABLE, "the range cannot log a milestone now"));
+            if (services.version().current() < Protocol.SINCE_0_7
+                    || obstacle != null
+                    || !leader.propose(MILESTONE, logged, lost)) {
+                lost.run();
+            }
+        }
+
+        /** No write is under way in a barrier, so the timeline that begins with it stands for all changes, and needs no milestone. */
+        private static boolean isMarked(Replica range) {
+            return Barriers.markOf(range.descriptor()) != 0;
         }
 
         private void fetched(boolean answered) {

@@ -1,11 +1,13 @@
 package dev.meander.client.internal.feed;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Peer;
+import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.wire.FeedPosition;
@@ -37,6 +39,9 @@ final class Interval {
 
     /** Whether some server had more than a page. */
     boolean full;
+
+    /** The latest of its ground, or 0 if the cluster's version has none. */
+    long milestone;
 
     private boolean keepsBreaks;
     private boolean ofAllGround;
@@ -105,10 +110,26 @@ final class Interval {
         newest = Math.max(newest, reply.getNewest());
         epoch = Math.max(epoch, reply.getEpoch());
         full |= reply.getFull();
+        milestone = Math.max(milestone, reply.getMilestone());
         wasSilent &= reply.getWasSilent();
         lastRecord = Math.max(lastRecord, reply.getLastRecord());
         scope.hold(reply.getRecords().size());
         records.addAll(HistoryRecord.listOf(reply.getRecords().toByteArray()));
+    }
+
+    /** Where a milestone goes: to a range that has just taken a write, or else to the first of this ground. */
+    long cellForMilestone(List<Span> ground) {
+        return (records.isEmpty()
+                        ? ground.get(0).start()
+                        : Iterables.getLast(records).key())
+                .cell();
+    }
+
+    /** It then ends where it began. */
+    void discard() {
+        records.clear();
+        through = question.getAfter();
+        full = false;
     }
 
     /** Once the replies cover the ground. */

@@ -10,7 +10,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.wire.FeedPosition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -29,7 +28,7 @@ final class PageBuilder {
     private final long maxHeapBytes;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
-    private final List<String> cursors = new ArrayList<>();
+    private final List<FeedPosition> positions = new ArrayList<>();
     private FeedPosition marked;
     private long storedBytes;
     private long heapBytes;
@@ -74,8 +73,8 @@ final class PageBuilder {
         if (itemized) {
             FeedPosition before = marked;
             marked = position.build();
-            while (cursors.size() < changes.size()) {
-                cursors.add(FeedCursor.text(cursors.size() + 1 == changes.size() ? marked : before));
+            while (positions.size() < changes.size()) {
+                positions.add(positions.size() + 1 == changes.size() ? marked : before);
             }
         }
     }
@@ -113,8 +112,23 @@ final class PageBuilder {
         return List.copyOf(changes);
     }
 
+    /** They get the milestone that the position has now. */
     List<String> cursors() {
-        return Collections.unmodifiableList(cursors);
+        return positions.stream()
+                .map(at -> position.hasMilestone()
+                        ? at.toBuilder().setMilestone(position.getMilestone()).build()
+                        : at)
+                .map(FeedCursor::text)
+                .toList();
+    }
+
+    /** Begins again, from the position. */
+    void clear() {
+        changes.clear();
+        positions.clear();
+        marked = position.build();
+        storedBytes = 0;
+        heapBytes = 0;
     }
 
     private void add(HistoryRecord record) {

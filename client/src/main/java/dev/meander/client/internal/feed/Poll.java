@@ -11,6 +11,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -39,6 +40,12 @@ public final class Poll {
     /** A call that takes longer returns what it has, so that a failure cannot undo much. */
     private long hurryNanos;
 
+    /** Where the page begins. */
+    private FeedPosition start;
+
+    /** The cell of the milestone that the page's cursors need, if they do. */
+    private OptionalLong milestoneCell = OptionalLong.empty();
+
     private Poll(
             Scope scope,
             FeedSpec feed,
@@ -51,6 +58,7 @@ public final class Poll {
         this.done = done;
         this.position = position;
         this.page = page;
+        this.start = position.build();
         this.waitEndNanos = scope.cluster.loop.nanos() + wait.toNanos();
         renew();
     }
@@ -68,12 +76,19 @@ public final class Poll {
 
     private void open(boolean snapshot) {
         Runnable begun = page.isFull() ? () -> finish(true) : this::resume;
+        Consumer<Runnable> opened = next -> {
+            start = position.build();
+            page.clear();
+            next.run();
+        };
         open(
                 scope,
                 feed,
                 position,
                 this::round,
-                snapshot ? () -> Snapshot.begin(scope, position, begun) : () -> finish(false));
+                snapshot
+                        ? () -> Snapshot.begin(scope, position, () -> opened.accept(begun))
+                        : () -> opened.accept(() -> finish(false)));
     }
 
     /** Sets the position to now. The first round starts the recording, and the second has all ranges close a time after that. */
@@ -134,7 +149,7 @@ public final class Poll {
                 return;
             }
             position.setWindow(0);
-            if (page.isEmpty() && isWaiting()) {
+            if (page.isEmpty() && isWaiting() && !Milestones.mayBeUndone(position)) {
                 await(result);
             } else {
                 finish(false);
@@ -162,7 +177,13 @@ public final class Poll {
         new AwaitNews(scope.cluster, feed.request(position.getTime()), left, woken).start(last.leaders);
     }
 
-    private void round(HistoryRequest.Builder request, Consumer<Interval> then) {
+    private void round(HistoryRequest.Builder request, Consumer<Interval> next) {
+        Consumer<Interval> then = result -> {
+            if (result.milestone != 0 && (!result.records.isEmpty() || !position.hasMilestone())) {
+                milestoneCell = OptionalLong.of(result.cellForMilestone(feed.covering()));
+            }
+            next.accept(result);
+        };
         Supplier<Interval> interval = () -> new Interval(scope, request.build(), position).ofAllGround();
         Runnable byRoutes = () -> new HistoryRound(scope, feed.covering(), interval.get(), then).resume();
         // A backlog often needs former servers, and its pages are too large to read twice.
@@ -193,6 +214,32 @@ public final class Poll {
     }
 
     private void finish(boolean more) {
-        done.accept(new ChangePage(page.changes(), FeedCursor.text(position.build()), more, page.cursors()));
+        if (milestoneCell.isEmpty() && !Milestones.mayBeUndone(position)) {
+            done.accept(new ChangePage(page.changes(), FeedCursor.text(position.build()), more, page.cursors()));
+            return;
+        }
+        long cell = milestoneCell.orElse(feed.covering().get(0).start().cell());
+        milestoneCell = OptionalLong.empty();
+        new Milestones(scope, feed, position, Milestones.of(position), cell, () -> passedMilestone(more)).renew();
+    }
+
+    private void passedMilestone(boolean more) {
+        if (position.getTimeline() == start.getTimeline()) {
+            finish(more);
+            return;
+        }
+        start = start.toBuilder()
+                .setTimeline(position.getTimeline())
+                .setMilestone(position.getMilestone())
+                .build();
+        position.clear().mergeFrom(start);
+        page.clear();
+        goal = 0;
+        renew();
+        if (page.isFull()) {
+            finish(true);
+        } else {
+            resume();
+        }
     }
 }

@@ -7,8 +7,13 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Alarms.Alarm;
 import dev.meander.client.internal.routing.Cluster;
+import dev.meander.geo.Key;
+import dev.meander.protocol.ClusterMap.Route;
+import java.util.function.Supplier;
+import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.wire.Milestone;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
 import java.util.ArrayList;
@@ -75,6 +80,12 @@ final class SharedReader {
     /** The member that has seen the latest record. If a restore has not undone that, it has undone nothing that they have seen. */
     private @Nullable Subscription furthest;
 
+    /** Together they stand for all that the members have been dealt. */
+    private final Set<Milestone> milestones = new LinkedHashSet<>();
+
+    /** The last that it has had logged, which each member gets as it advances. */
+    private @Nullable Milestone latest;
+
     /** Every member has been dealt its records up to here. */
     private long time;
 
@@ -129,6 +140,7 @@ final class SharedReader {
         wait = null;
         joining.forEach(audience::add);
         joining.forEach(this::noteProgress);
+        joining.forEach(member -> milestones.addAll(member.milestones()));
         busy.addAll(joining);
         joining.clear();
         HistoryRequest request = feed.request(time)
@@ -138,19 +150,44 @@ final class SharedReader {
                 .build();
         Scope scope = scopes.apply(this::failed);
         FeedPosition.Builder next = lineage.toBuilder().setLastRecord(furthest == null ? 0 : furthest.lastRecord());
+        List<Span> ground = audience.ground(cluster.map);
         HistoryRound round = new HistoryRound(
                 scope,
-                audience.ground(cluster.map),
+                ground,
                 new Interval(scope, request, next).keepingBreaks().ofAllGround(),
-                result -> scope.end(() -> deal(result, next.clearLastRecord().build())));
-        watchForStall(scope, round);
+                result -> scope.end(() -> logMilestone(result, ground, next.clearLastRecord())));
+        watchForStall(scope, round::unanswered);
         round.resume();
+    }
+
+    /** Members that are busy without records have just joined, or have rows of a search to give. */
+    private void logMilestone(Interval result, List<Span> ground, FeedPosition.Builder next) {
+        if (result.milestone == 0
+                || (result.records.isEmpty() && busy.isEmpty() && next.getTimeline() == lineage.getTimeline())) {
+            deal(result, next.build());
+            return;
+        }
+        Runnable logged = () -> {
+            latest = next.getMilestone();
+            milestones.clear();
+            milestones.add(latest);
+            if (next.getTimeline() != lineage.getTimeline()) {
+                result.discard();
+            }
+            deal(result, next.clearMilestone().build());
+        };
+        long cell = result.cellForMilestone(ground);
+        Route range = cluster.map.route(new Key(cell, 0));
+        Scope scope = scopes.apply(this::failed);
+        watchForStall(scope, () -> new SpanSet(range == null ? ground : List.of(range.span())));
+        new Milestones(scope, feed, next, milestones, cell, () -> scope.end(logged)).renew();
     }
 
     private void deal(Interval result, FeedPosition next) {
         if (!next.equals(lineage)) {
             lineage = next;
             for (Subscription member : audience.members()) {
+                giveMilestone(member);
                 if (!member.takeLineage(next) && !member.scope.hasEnded()) {
                     remove(member);
                     busy.remove(member);
@@ -197,6 +234,7 @@ final class SharedReader {
     private void advance(Collection<Subscription> members, long now) {
         busy = new LinkedHashSet<>();
         for (Subscription member : members) {
+            giveMilestone(member);
             if (member.scope.hasEnded() || !member.take(time)) {
                 remove(member);
                 pool.suspend(member);
@@ -207,6 +245,12 @@ final class SharedReader {
                 }
             }
             member.deliver(now);
+        }
+    }
+
+    private void giveMilestone(Subscription member) {
+        if (latest != null) {
+            member.takeMilestone(latest);
         }
     }
 
@@ -239,13 +283,13 @@ final class SharedReader {
         }
     }
 
-    private void watchForStall(Scope scope, HistoryRound round) {
+    private void watchForStall(Scope scope, Supplier<SpanSet> unanswered) {
         Alarm alarm = cluster.alarms.set(cluster.loop.nanos() + STALL_NANOS, () -> {
             if (scope.hasEnded()) {
                 return;
             }
             stalled = true;
-            SpanSet missing = round.unanswered();
+            SpanSet missing = unanswered.get();
             handOver(audience.members().stream()
                     .filter(member -> member.scope.hasEnded()
                             || member.watch.covering().stream().noneMatch(missing::overlaps))
@@ -253,7 +297,7 @@ final class SharedReader {
             if (size() == 0) {
                 scope.end(() -> pool.ended(this));
             } else {
-                watchForStall(scope, round);
+                watchForStall(scope, unanswered);
             }
         });
         scope.onRelease(alarm::cancel);

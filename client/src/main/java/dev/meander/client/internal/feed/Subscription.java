@@ -10,6 +10,7 @@ import dev.meander.client.internal.read.AllCopies;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
+import dev.meander.wire.Milestone;
 import dev.meander.wire.FeedPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,15 @@ final class Subscription {
         return position.getLastRecord();
     }
 
+    List<Milestone> milestones() {
+        return Milestones.of(position);
+    }
+
+    /** One that stands for all that it has been dealt, and for its earlier milestone. */
+    void takeMilestone(Milestone milestone) {
+        position.setMilestone(milestone);
+    }
+
     boolean isReady() {
         return goal == 0;
     }
@@ -104,6 +114,7 @@ final class Subscription {
                 .clearArea()
                 .clearWatch()
                 .clearLastRecord()
+                .clearMilestone()
                 .build();
     }
 

@@ -78,7 +78,15 @@ public final class Watches implements SharedReader.Pool {
             Poll.open(scope, watch.feed(), position, rounds, () -> then.accept(0));
         } else if (Poll.checkCluster(scope, position)) {
             long from = position.getTime() - position.getWatch().getReplayNanos();
-            rounds.read(watch.feed().request(from).setUntil(from + 1), result -> then.accept(result.newest));
+            rounds.read(watch.feed().request(from).setUntil(from + 1), result -> {
+                Runnable checked = () -> then.accept(result.newest);
+                if (Milestones.mayBeUndone(position)) {
+                    long cell = result.cellForMilestone(watch.covering());
+                    new Milestones(scope, watch.feed(), position, Milestones.of(position), cell, checked).renew();
+                } else {
+                    checked.run();
+                }
+            });
         }
     }
 

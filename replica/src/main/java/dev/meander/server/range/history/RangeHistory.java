@@ -28,6 +28,7 @@ public final class RangeHistory {
     private Log log;
     private long layers;
     private long lastTime;
+    private long lastMilestone;
     private Silences silences;
     private final List<Long> halfErased;
 
@@ -41,6 +42,7 @@ public final class RangeHistory {
         this.log = log;
         this.layers = saved.getLayers();
         this.lastTime = saved.getTime();
+        this.lastMilestone = saved.getMilestone();
         this.silences = Silences.of(saved);
         this.halfErased = new ArrayList<>(saved.getHalfErasedList());
     }
@@ -51,6 +53,8 @@ public final class RangeHistory {
             both.getHistoryBuilder()
                     .setTime(Math.max(
                             left.getHistory().getTime(), right.getHistory().getTime()))
+                    .setMilestone(Math.max(
+                            left.getHistory().getMilestone(), right.getHistory().getMilestone()))
                     .setLayers(
                             left.getHistory().getLayers() | right.getHistory().getLayers());
         }
@@ -83,6 +87,7 @@ public final class RangeHistory {
                 ? meta
                 : meta.setHistory(HistoryState.newBuilder()
                         .setTime(lastTime)
+                        .setMilestone(lastMilestone)
                         .setLayers(layers)
                         .addAllSilences(silences.list())
                         .setForgotten(silences.forgotten())
@@ -106,6 +111,11 @@ public final class RangeHistory {
         return lastTime;
     }
 
+    /** The time of its last record or milestone. */
+    public long lastEntry() {
+        return Math.max(lastTime, lastMilestone);
+    }
+
     /** Whether it is known to have had no record at this time, which must be closed. */
     public boolean wasSilentAt(long time) {
         return time > lastTime || silences.contain(time);
@@ -114,6 +124,11 @@ public final class RangeHistory {
     /** Whether it has all its silences from this time on. */
     public boolean remembers(long time) {
         return time >= silences.forgotten();
+    }
+
+    /** Of a milestone that this range, or one that had its keys, has logged: whether a restore may have undone it. */
+    public boolean mayLack(long milestone) {
+        return milestone > lastEntry() || silences.contain(milestone) || !remembers(milestone);
     }
 
     /** With each checkpoint that holds the replica. */
@@ -133,6 +148,9 @@ public final class RangeHistory {
         layers = next;
         if (broken != 0) {
             log.append(HistoryRecord.breakOf(nextTime(), span, broken));
+        }
+        if (mark.getMilestone()) {
+            lastMilestone = endSilence(Math.max(entryTime, lastEntry() + 1));
         }
     }
 
@@ -177,12 +195,15 @@ public final class RangeHistory {
         }
     }
 
-    private long nextTime() {
-        long time = Math.max(entryTime, lastTime + 1);
-        if (thorough && (time - lastTime > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
-            silences = silences.and(lastTime, time);
+    private long endSilence(long time) {
+        if (thorough && (time - lastEntry() > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
+            silences = silences.and(lastEntry(), time);
         }
-        lastTime = time;
+        return time;
+    }
+
+    private long nextTime() {
+        lastTime = endSilence(Math.max(entryTime, lastEntry() + 1));
         return lastTime;
     }
 }
