@@ -13,19 +13,19 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.history.Lineage;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.wire.Command;
-import dev.meander.wire.HistoryMark;
-import dev.meander.wire.StepRequest;
-import org.jspecify.annotations.Nullable;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.Failure;
+import dev.meander.wire.HistoryMark;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
+import dev.meander.wire.StepRequest;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers requests for the history. On the loop. */
 public final class HistoryService {

@@ -3,9 +3,9 @@ package dev.meander.client.internal.feed;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.wire.Milestone;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.Milestone;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -70,8 +70,10 @@ final class Milestones {
 
     private void added(Interval result) {
         if (timeline == position.getTimeline()) {
-            position.setMilestone(
-                    Milestone.newBuilder().setCell(cell).setTime(result.milestone).setTimeline(timeline));
+            position.setMilestone(Milestone.newBuilder()
+                    .setCell(cell)
+                    .setTime(result.milestone)
+                    .setTimeline(timeline));
             then.run();
         } else {
             renew();

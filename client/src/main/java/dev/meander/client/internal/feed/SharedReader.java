@@ -8,14 +8,13 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.routing.Alarms.Alarm;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.geo.Key;
-import dev.meander.protocol.ClusterMap.Route;
-import java.util.function.Supplier;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
+import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.HistoryRecord;
-import dev.meander.wire.Milestone;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
+import dev.meander.wire.Milestone;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -196,7 +196,8 @@ public final class RangeHistory {
     }
 
     private long endSilence(long time) {
-        if (thorough && (time - lastEntry() > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
+        if (thorough
+                && (time - lastEntry() > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
             silences = silences.and(lastEntry(), time);
         }
         return time;

@@ -49,7 +49,8 @@ record Silences(List<Silence> list, long forgotten) {
     }
 
     private static RangeSet<Long> timesOf(HistoryState range) {
-        RangeSet<Long> times = TreeRangeSet.create(List.of(Range.greaterThan(Math.max(range.getTime(), range.getMilestone()))));
+        RangeSet<Long> times =
+                TreeRangeSet.create(List.of(Range.greaterThan(Math.max(range.getTime(), range.getMilestone()))));
         range.getSilencesList().forEach(silence -> times.add(Range.open(silence.getAfter(), silence.getBefore())));
         return times;
     }
