@@ -6,3 +6,65 @@ Written before the run. One machine says what a server's threads compute, but it
 On separate machines, each with the brief's 15 million copies and its share of the peak: how much of a call's time is computing, sending, the disk, and waiting? And why are the slowest machines the slowest?
 
 24 servers are the fewest that answer it. Each has the data and the load of one of the brief's 400, and a range's three replicas are a small part of the cluster.
+
+## The run
+
+The build is 6034e9c7 (0.6.0). 24 servers and 12 load machines had three cores each, and held 120 million items with UUIDs. The network is a tunnel on the machines' own cores, with a round trip of at least 2 ms.
+It is one run of 25 core-hours, and no machine is left out. None of 55,101 checked answers was wrong.
+
+**This is 6% of the brief's size.** The last run of all 400 took 890 core-hours, and the allowance holds one more such run. That is kept for the rebuilt servers, so this table says nothing of what only 400 servers show.
+
+`bench/usage` sampled every machine in each phase, and `bench floor` ran first on the same machines. *Sending* is the machine's busy time outside the JVM, which is nearly all the tunnel. The kernel's
+work for the JVM's own sockets counts as computing.
+
+| | Import | Search at the peak | Write at the peak | Search; write at twice the peak | Restart of all, at the peak |
+|---|---|---|---|---|---|
+| It took | 295 s | 4.2 ms; slowest 1%: 52 | 31 ms; slowest 1%: 166 | 6.3, 135; 50, 256 ms | 54 s with failed calls, 385,000 of them |
+| The limit | About 30 s | 2.9 ms; 27 | 10.8 ms; 68 | Not measured | About 5 s |
+| Times the limit | 10 | 1.5; 1.9 | 2.9; 2.4 | | 11 |
+| Half of the machines | 277 s | p99 of 22 ms | p99 of 157 ms | | Ready at 41 s |
+| 90% | 281 s | 53 ms | 164 ms | | 52 s |
+| The last | 286 s | 193 ms | 251 ms | | 61 s |
+| A server's cores: computing | 24% | 22% | as for searches | 26% | 65% |
+| Sending | 13% | 20% | | 26% | 15% |
+| Idle, with the disk at work | 2% | 3% | | 2% | 0% |
+| Taken by the host | 15% | 14% | | 14% | 14% |
+| Idle | 46% | 41% | | 31% | 6% |
+| Mostly | Waiting for the pace | In the network, and waiting for a core | Waiting for other servers | The same | Computing |
+| Why the last were last | No tail to speak of | Their hosts | Their hosts | | Their hosts |
+
+The machines of the middle rows are the 12 loaders, except for the restart, where they are the servers. The shares are means over the servers, for 60 s of the import, 55 s at each rate, and the first 20 s of the restart.
+
+**How the limits were counted.** For calls it is the floor's median load machine: bare servers that send answers of the same sizes, and commit each write once. Meander commits twice, so a write's own limit is nearer 19 ms.
+The other two are estimates. In the import each server must take in 3.5 GB, and the tunnel moved about 55 MB a second for each core. A restart must start Java, hold an election, and read 3.5 GB from the page cache.
+
+### A call's time
+
+Means at the peak, in ms.
+
+| Search: 7.6 | | Write: 32.7 at the servers | |
+|---|---|---|---|
+| Before it is sent, in the bench and the client | 0.9 | Waiting for the home's pulse | 1.5 |
+| In sockets and tunnels, and waiting for a core | 5.6 | The home's commit | 7.2 |
+| **In the server** | **0.17** | To the ground's leader and back | 7.0 |
+| Waiting for the witness | 0.9 | Waiting for the ground's pulse | 1.6 |
+| | | **The ground's commit, until every reader has applied it** | **15.4** |
+| | | One sync, which is part of each commit | 0.56 |
+
+A server's JVM used 0.67 cores, or 710 µs an operation: 0.29 on the loop, 0.19 on the disk's threads, 0.14 on queries and 0.06 on the collector and compiler. The floor's used 0.18. Merges left over from the import are
+in the disk's share, which fell to 0.11 at twice the load. The loop waited for a core half as long as it ran, though the machine was 41% idle.
+
+### The last machines
+
+- **Searches.** The four load machines that lost most to their hosts, 0.8 to 1.2 cores, had the four worst p99s: 37 to 193 ms. The five that lost under 0.2 had 17 or 18 ms.
+- **Writes.** All load machines but one saw the same p99, so this tail is the servers'. Three servers lost 1.2 to 1.5 cores, and homes on two of them committed in 17 and 25 ms, against a median of 5.8. A write waits for all three of its ground's replicas, so the slowest of them sets its time.
+- **The restart.** The three last servers lost 0.9 to 1.2 cores, and the correlation over all is 0.7. But the quickest took 27 s too. Of a JVM's 1.95 cores, the compilers had 0.61, the disk's threads 0.57, the loop 0.33, and queries 0.32.
+
+## What follows
+
+1. **A quicker search will not show in latency here.** The server has 2% of a search's time. What counts is packets: a load machine sent 2.2 for each call, and the tunnel costs a server nearly as much as its JVM. Quicker searches buy capacity.
+2. **Writes wait, so change how servers coordinate.** The pulses are a tenth of a write, and the syncs a thirtieth. The ground's commit takes twice the home's, since it needs a second round trip to every reader. Fewer rounds and packets matter more than the pulse.
+3. **A restart computes, so give it less to do.** A third is compiling and a third is loading. A sixth goes to queries while most cannot be answered.
+4. **The import waits.** Nothing was near full, and all loaders ended together. It is the pace that holds them, as [guessed before](full-size-run.md#the-import-1), though this run does not show which server sets it.
+
+We had expected the disk to show in a write's time, and it hardly does.
