@@ -62,7 +62,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -74,14 +73,14 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncClient implements AutoCloseable {
     private final ClientOptions options;
     private final ClientLoops loops;
-    private final BooleanSupplier givenUp;
+    private final @Nullable RequestSource source;
 
     AsyncClient(ClientOptions options, ClientLoops loops) {
-        this(options, loops, () -> false);
+        this(options, loops, null);
     }
 
-    private AsyncClient(ClientOptions options, ClientLoops loops, BooleanSupplier givenUp) {
-        this.givenUp = givenUp;
+    private AsyncClient(ClientOptions options, ClientLoops loops, @Nullable RequestSource source) {
+        this.source = source;
         this.options = options;
         this.loops = loops;
     }
@@ -104,17 +103,9 @@ public final class AsyncClient implements AutoCloseable {
         return on(loop, network, options, () -> true, loops.first().usage);
     }
 
-    /**
-     * For a gateway, whose callers may give their requests up while it is paused. Once this count has risen, no write or drop
-     * that began before is sent, or sent again: it fails, unless the reply to an earlier attempt settles it. Siblings share the count.
-     */
-    public void abandonChangesAt(IntSupplier pauses) {
-        loops.first().usage.pauses = pauses;
-    }
-
-    /** For a gateway: this client for one caller, whose writes and drops are abandoned likewise while the test holds. */
-    public AsyncClient abandoningChangesIf(BooleanSupplier callerHasGone) {
-        return new AsyncClient(options, loops, callerHasGone);
+    /** For a gateway: this client, with its writes and drops made for that request. One that is overtaken fails as {@code UNAVAILABLE}. */
+    public AsyncClient onBehalfOf(RequestSource request) {
+        return new AsyncClient(options, loops, request);
     }
 
     /** How long the stages of its calls have taken, its siblings' included. The histograms go on counting. */
@@ -142,7 +133,7 @@ public final class AsyncClient implements AutoCloseable {
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
         loops.number(loops.writerOf(write.spec.name))
-                .submit(List.of(write.spec), new SingleWrite(future, givenUp), future::completeExceptionally);
+                .submit(List.of(write.spec), new SingleWrite(future, source), future::completeExceptionally);
         return future;
     }
 
@@ -171,7 +162,7 @@ public final class AsyncClient implements AutoCloseable {
             return CompletableFuture.failedFuture(new MeanderException(
                     ErrorCode.TOO_LARGE, "a batch can hold at most " + options.maxWrites() + " writes"));
         }
-        return SplitBatch.submit(specs(writes), loops, givenUp);
+        return SplitBatch.submit(specs(writes), loops, source);
     }
 
     /**
@@ -322,7 +313,7 @@ public final class AsyncClient implements AutoCloseable {
         return checked(() -> {
             Checks.layer(layer);
             return call(
-                    (scope, done) -> new LayerDrop(scope.abandonedIf(givenUp), loops, layer, 0, done::accept).start());
+                    (scope, done) -> new LayerDrop(scope.onBehalfOf(source), loops, layer, 0, done::accept).start());
         });
     }
 

@@ -1,13 +1,12 @@
 package dev.meander.gateway;
 
 import dev.meander.client.AsyncClient;
-import dev.meander.gateway.common.AcceptQueue;
 import dev.meander.gateway.common.Backend;
 import dev.meander.gateway.common.Connection;
+import dev.meander.gateway.common.InputAge;
 import dev.meander.gateway.common.Limits;
 import dev.meander.gateway.common.Metrics;
 import dev.meander.gateway.common.Pace;
-import dev.meander.gateway.common.Pauses;
 import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
 import dev.meander.gateway.resp.DropsInDoubt;
@@ -66,8 +65,6 @@ public final class Gateway implements AutoCloseable {
     private final AccessGrants grants = new AccessGrants();
     private final @Nullable GrantRenewal renewal;
 
-    private final Pauses pauses;
-    private final AcceptQueue acceptQueue;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Channel> listeners = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -84,10 +81,6 @@ public final class Gateway implements AutoCloseable {
                 ? CompletableFuture.supplyAsync(() -> new GrantRenewal(watchLoop, config.client(), grants), watchLoop)
                         .join()
                 : null;
-        this.pauses = new Pauses();
-        this.acceptQueue = new AcceptQueue(acceptor.eventLoop(), pauses);
-        var _ = acceptor.eventLoop()
-                .scheduleWithFixedDelay(acceptQueue::beat, 0, Pauses.BEAT.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** Returns once the gateway listens, whether or not the cluster is up. Throws if it cannot listen. */
@@ -167,9 +160,9 @@ public final class Gateway implements AutoCloseable {
             NettyRuntime runtime = startLoop("gateway-" + i);
             AsyncClient client = CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
                     .join();
-            client.abandonChangesAt(pauses);
             Backend backend = new Backend(client, watcher, config.security(), grants);
-            Worker worker = new Worker(runtime, backend, limits, metrics, pauses);
+            Worker worker = CompletableFuture.supplyAsync(() -> new Worker(runtime, backend, limits, metrics), runtime)
+                    .join();
             long tickNanos = Pace.TICK.toNanos();
             var _ = runtime.eventLoop()
                     .scheduleWithFixedDelay(worker::tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
@@ -193,19 +186,42 @@ public final class Gateway implements AutoCloseable {
 
     /** Hands new connections to the lanes in turn. */
     private final class Dealer extends ChannelInboundHandlerAdapter {
+        private static final long WATCH_NANOS = 20_000_000;
+
         private final BiConsumer<Worker, Channel> protocol;
         private int turn;
+
+        /** A time at which no connection waited to be accepted. */
+        private long emptyNanos = acceptor.nanos();
+
+        private boolean accepted;
 
         Dealer(BiConsumer<Worker, Channel> protocol) {
             this.protocol = protocol;
         }
 
         @Override
-        public void channelRead(ChannelHandlerContext context, Object accepted) {
+        public void handlerAdded(ChannelHandlerContext context) {
+            acceptor.schedule(WATCH_NANOS, this::watchOneTurn);
+        }
+
+        /** Netty does not say when its queue is empty. It is if a turn accepts nothing, and a timer that a timer sets rings a turn later. */
+        private void watchOneTurn() {
+            long nanos = acceptor.nanos();
+            accepted = false;
+            acceptor.schedule(1, () -> {
+                emptyNanos = accepted ? emptyNanos : nanos;
+                acceptor.schedule(accepted ? 1 : WATCH_NANOS, this::watchOneTurn);
+            });
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object connection) {
             Lane lane = lanes.get(turn);
             turn = (turn + 1) % lanes.size();
-            Channel channel = (Channel) accepted;
-            acceptQueue.accepted(channel);
+            Channel channel = (Channel) connection;
+            accepted = true;
+            channel.attr(InputAge.MADE_AFTER).set(emptyNanos);
             channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -127,6 +127,27 @@ class HungUpCallersTest {
         }
     }
 
+    /** As ioredis does. On the wire it is a pipe that wants its replies, and they keep coming. */
+    @Test
+    void aBacklogWhoseCallerClosesAndReadsOnUndoesNoLaterWrite() throws Exception {
+        try (Rig rig = new Rig(1, Map.of());
+                Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20);
+                Socket pipe = Http.open(
+                        gateway.respAddress().getPort(),
+                        "GEOADD busy 2 1 a\r\nGEOPOS busy a\r\n".repeat(500) + "ZREM bikes a\r\nDEL bikes\r\n")) {
+            Thread.sleep(150);
+            pipe.shutdownOutput();
+            rig.client.put("bikes", "a", 1, 2, new byte[0]);
+
+            assertThat(new String(pipe.getInputStream().readAllBytes(), UTF_8)
+                            .lines()
+                            .filter(reply -> reply.startsWith("-")))
+                    .hasSize(2)
+                    .allMatch(reply -> reply.contains("waited"));
+            assertThat(rig.client.get("bikes", "a")).isPresent();
+        }
+    }
+
     /** The cluster never answers. */
     @Test
     void aPipeThatEndsWhileItIsKeptWaitingIsToldOfEachWrite() throws Exception {
@@ -149,7 +170,7 @@ class HungUpCallersTest {
 
     /** The test is the proxy: it passes on the caller's bytes and its close, and throws replies away without a reset. */
     @Test
-    void norIsWhatACallerGaveUpBehindAProxy() throws Exception {
+    void whatACallerGaveUpBehindAProxyIsNotDone() throws Exception {
         try (Rig rig = new Rig(1, Map.of())) {
             rig.client.put("proxied", "a", 1, 2, new byte[0]);
             rig.signal("n1", "STOP");

@@ -75,7 +75,7 @@ class PausedGatewayTest {
             try (caller) {
                 caller.shutdownOutput();
                 assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
-                        .containsAnyOf("the gateway was paused", "connection: close");
+                        .containsPattern("the (write|drop) waited");
             }
         }
         assertThat(later)

@@ -26,6 +26,9 @@ public final class Wire {
     /** That of a read which found its link full of other answers. It passes as the client reads those. */
     public static final String LINK_FULL = "link_full";
 
+    /** The cause of a refusal of a gateway's write or drop: a later one of another caller has been saved while it waited. */
+    public static final String OVERTAKEN = "overtaken";
+
     /** The cause of a write's return, once its request's patience has run out. */
     public static final String GROUND_SILENT = "ground_silent";
 

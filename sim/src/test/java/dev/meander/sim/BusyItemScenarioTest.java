@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.AsyncClient;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
 import dev.meander.protocol.ItemName;
 import dev.meander.sim.cluster.Machine;
@@ -24,6 +25,17 @@ class BusyItemScenarioTest {
     private static final Write ADD = Write.patch("gates", "g").at(1, 2).upsert().add("n", 1);
 
     private record Call(long began, long took, ErrorCode error) {}
+
+    private record GoneCaller(long connection, long fenceNanos, long beganNanos) implements RequestSource {
+        GoneCaller() {
+            this(1, 0, 0);
+        }
+
+        @Override
+        public boolean isAbandoned(boolean fenced) {
+            return true;
+        }
+    }
 
     private final Stage stage = new Stage(1, 3, Map.of());
     private final List<Call> calls = new ArrayList<>();
@@ -120,7 +132,7 @@ class BusyItemScenarioTest {
     void aPutOutlivesTheAbandonedOneThatItWasFoldedInto() {
         var _ = client.put("gates", "g", 1, 1, new byte[0]);
         var awaited = client.put("gates", "g", 2, 2, new byte[0]);
-        var abandoned = client.abandoningChangesIf(() -> true).put("gates", "g", 3, 3, new byte[0]);
+        var abandoned = client.onBehalfOf(new GoneCaller()).put("gates", "g", 3, 3, new byte[0]);
         stage.cluster.await("the put", 10, awaited::isDone);
         var item = client.get("gates", "g");
         stage.cluster.await("the get", 10, item::isDone);

@@ -103,9 +103,7 @@ class RedisCentreScenarioTest {
         Metrics metrics = new Metrics(limits, new SlowCallLog(Duration.ofHours(1)));
         EmbeddedChannel channel = new EmbeddedChannel();
         RespConnection.serve(
-                new Worker(far.loop, far.client, Security.none(), limits, metrics, () -> 0),
-                channel,
-                new DropsInDoubt());
+                new Worker(far.loop, far.client, Security.none(), limits, metrics), channel, new DropsInDoubt());
         return channel;
     }
 }

@@ -4,6 +4,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.RequestSource;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that one thread has started, with the links that they share. A throw, such as that of a full
@@ -28,7 +30,6 @@ final class Session {
     private final class Submission implements PendingWrite.Caller {
         final PendingWrite.Caller caller;
         final Consumer<MeanderException> onFailure;
-        final int pauses = usage.pauses.getAsInt();
         int left;
 
         Submission(int writes, PendingWrite.Caller caller, Consumer<MeanderException> onFailure) {
@@ -51,8 +52,8 @@ final class Session {
         }
 
         @Override
-        public boolean isAbandoned() {
-            return pauses != usage.pauses.getAsInt() || caller.isAbandoned();
+        public @Nullable RequestSource source() {
+            return caller.source();
         }
     }
 
@@ -62,17 +63,14 @@ final class Session {
     final Watches watches = new Watches();
 
     private final ClientOptions options;
-    private final Usage usage;
     private final Writer writer;
     private final Set<Submission> submissions = new LinkedHashSet<>();
 
     Session(Fuse fuse, Network network, ClientOptions options, Usage usage, Stamps stamps) {
         this.fuse = fuse;
         this.options = options;
-        this.usage = usage;
         usage.map.cluster.compareAndSet(0, options.cluster());
         this.cluster = new Cluster(fuse, fuse.around(network), options.servers(), usage.map, stamps);
-        cluster.peers.transit.watch(() -> usage.pauses.getAsInt());
         this.writer = new Writer(cluster, options, usage);
         this.reads = new Scope.Group(cluster.loop, usage);
     }

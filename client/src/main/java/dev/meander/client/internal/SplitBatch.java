@@ -3,6 +3,7 @@ package dev.meander.client.internal;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.RequestSource;
 import dev.meander.client.internal.write.PendingWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import java.util.ArrayList;
@@ -10,13 +11,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A batch of writes, divided between the threads that own their names, and the future that their outcomes complete. */
 public final class SplitBatch {
     private final CompletableFuture<List<Outcome>> future = new CompletableFuture<>();
     private final Outcome[] outcomes;
-    private final BooleanSupplier givenUp;
+    private final @Nullable RequestSource source;
     private int partsLeft;
     private boolean anySent;
 
@@ -69,30 +70,30 @@ public final class SplitBatch {
         }
 
         @Override
-        public boolean isAbandoned() {
-            return givenUp.getAsBoolean();
+        public @Nullable RequestSource source() {
+            return source;
         }
     }
 
-    private SplitBatch(int size, BooleanSupplier givenUp) {
-        this.givenUp = givenUp;
+    private SplitBatch(int size, @Nullable RequestSource source) {
+        this.source = source;
         outcomes = new Outcome[size];
     }
 
     /** The future fails only if every thread refused its part. */
     public static CompletableFuture<List<Outcome>> submit(List<WriteSpec> writes, ClientLoops loops) {
-        return submit(writes, loops, () -> false);
+        return submit(writes, loops, null);
     }
 
     public static CompletableFuture<List<Outcome>> submit(
-            List<WriteSpec> writes, ClientLoops loops, BooleanSupplier givenUp) {
-        return submit(writes, loops, givenUp, Long.MAX_VALUE);
+            List<WriteSpec> writes, ClientLoops loops, @Nullable RequestSource source) {
+        return submit(writes, loops, source, Long.MAX_VALUE);
     }
 
     /** It ends by {@code latestNanos}, if that is before its timeout. */
     static CompletableFuture<List<Outcome>> submit(
-            List<WriteSpec> writes, ClientLoops loops, BooleanSupplier givenUp, long latestNanos) {
-        SplitBatch batch = new SplitBatch(writes.size(), givenUp);
+            List<WriteSpec> writes, ClientLoops loops, @Nullable RequestSource source, long latestNanos) {
+        SplitBatch batch = new SplitBatch(writes.size(), source);
         Part[] parts = new Part[loops.writers()];
         int position = 0;
         for (WriteSpec write : writes) {

@@ -4,11 +4,14 @@ import dev.meander.client.AsyncClient;
 import dev.meander.client.ClientStage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.geo.Span;
 import dev.meander.net.Security;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Principal;
 import dev.meander.protocol.StageTimes;
+import dev.meander.protocol.Wire;
 import io.netty.channel.Channel;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,12 @@ public final class Backend {
 
     public CompletableFuture<Void> ping() {
         return client.ping();
+    }
+
+    /** For how long homes remember a write, once the client has a map. */
+    CompletableFuture<Optional<Integer>> retentionMillis() {
+        return client.readMap(
+                map -> Optional.ofNullable(map.route(Span.HOMES.start())).map(home -> Wire.retentionMs(home.range())));
     }
 
     public StageTimes<ClientStage> stageTimes() {

@@ -3,6 +3,7 @@ package dev.meander.gateway.common;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.client.RequestSource;
 import dev.meander.net.TlsHandler;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,8 +19,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +43,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     private final Queue<Object> waiting = new ArrayDeque<>();
     private final Pace pace = new Pace();
     private final Valve valve;
-    private final StaleInput stale;
-    private final HangUp hangUp;
+    private final InputAge age;
+
+    /** Names it to the servers. */
+    private final long number;
 
     /** One write can fail by itself, for want of direct memory. What follows the gap must not be sent. */
     private final ChannelFutureListener resetOnFailure = write -> {
@@ -75,10 +76,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     protected Connection(Worker worker, Channel channel) {
         this.worker = worker;
         this.channel = channel;
-        this.valve = new Valve(pace, this::received, this::hold, resetOnFailure);
-        this.hangUp = new HangUp(this::working, channel);
-        this.stale =
-                new StaleInput(channel, worker.pauses(), () -> working() || !waiting.isEmpty() || valve.hasInput());
+        this.age = new InputAge(worker.polls());
+        this.valve = new Valve(pace, age, this::received, this::hold, resetOnFailure);
+        this.number = worker.loop().random().nextLong(1, Long.MAX_VALUE);
     }
 
     /** Starts on a decoded message, or returns false to be offered it again later. */
@@ -103,13 +103,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Joins the channel's pipeline, behind the protocol's codec. */
     protected final void install(ChannelHandler... codec) {
-        channel.pipeline().addLast(valve).addLast(codec).addLast(this);
+        channel.pipeline().addFirst(age).addLast(valve).addLast(codec).addLast(this);
     }
 
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         worker.connections().add(this);
-        stale.noticePause();
         surplus = worker.limits().connections.incrementAndGet() > worker.limits().maxConnections;
         if (surplus) {
             worker.limits().surplus.enter(channel);
@@ -119,6 +118,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public final void handlerRemoved(ChannelHandlerContext context) {
         removed = true;
+        age.end();
         closing = true;
         waiting.forEach(ReferenceCountUtil::release);
         waiting.clear();
@@ -170,7 +170,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             finish();
         } else if (event instanceof SslCloseCompletionEvent) {
             // Some clients keep their socket open until this has been answered.
-            hangUp.received(0);
+            age.end();
         }
     }
 
@@ -183,31 +183,18 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void received(int bytes) {
-        stale.received(bytes);
-        hangUp.received(bytes);
+        if (bytes == 0) {
+            age.end();
+        }
         advance();
     }
 
-    /** Whether its requests may have waited through a {@linkplain Pauses pause}, so that their callers have given them up. */
-    public final boolean isStale() {
-        return stale.isStale();
-    }
-
-    /**
-     * Every call that changes items starts here, and is refused if the connection is stale. The protocol must then close it,
-     * since a caller that keeps it busy would keep it stale.
-     */
-    public <T> CompletableFuture<T> change(GuardedClient client, Function<GuardedClient, CompletableFuture<T>> call) {
-        return isStale()
-                ? CompletableFuture.failedFuture(new MeanderException(
-                        ErrorCode.UNAVAILABLE,
-                        "the gateway was paused, and this request may have been given up meanwhile; send it again"))
-                : call.apply(client.abandoningChangesIf(hangUp));
-    }
-
-    /** Whether long work for it may as well end. */
-    public final boolean hasHungUp() {
-        return !channel.isActive() || hangUp.getAsBoolean();
+    /** The request that the message being {@linkplain #offer offered} completes. All changes of items are made on behalf of one. */
+    public final RequestSource request() {
+        Polls polls = worker.polls();
+        InputAge.Sent sent = valve.sipSent();
+        return new Request(
+                number, Math.max(sent.afterNanos(), polls.horizon()), sent.beforeNanos(), polls.now(), age, polls);
     }
 
     /** Answers what has been read, then closes. */
@@ -250,8 +237,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         }
         decodeMore();
         boolean drained = waiting.isEmpty() && !valve.hasInput();
-        channel.config().setAutoRead(valve.inputBytes() <= READ_AHEAD_BYTES && !inputEnded);
-        hangUp.watch();
+        boolean reading = valve.inputBytes() <= READ_AHEAD_BYTES && !inputEnded;
+        age.setReading(reading);
+        channel.config().setAutoRead(reading);
         if (inputEnded && drained && !busy()) {
             closeWhenSent();
         }
@@ -289,7 +277,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Drops a silent caller, and offers a stalled one for eviction. */
     final void tick() {
-        stale.noticePause();
         pace.tick(valve.hasOutput() || (holdsMemory() && !busy()));
         boolean crowded = surplus || worker.limits().isCrowded();
         if (pace.isSilentFor(crowded ? CROWDED_IDLE_SECONDS : IDLE_SECONDS)
@@ -319,7 +306,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
     @CanIgnoreReturnValue
     public final ChannelFuture send(Object message) {
-        hangUp.sent();
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {
@@ -328,11 +314,6 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             });
         }
         return channel.write(message).addListener(resetOnFailure);
-    }
-
-    /** For a reply that is kept back only because the caller is not reading. */
-    public final void answered() {
-        hangUp.sent();
     }
 
     public final void closeWhenSent() {

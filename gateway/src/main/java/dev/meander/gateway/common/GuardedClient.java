@@ -14,6 +14,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
 import dev.meander.client.ReadResult;
+import dev.meander.client.RequestSource;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.client.WatchPage;
@@ -60,8 +61,9 @@ public final class GuardedClient {
         this.channel = channel;
     }
 
-    GuardedClient abandoningChangesIf(HangUp hangUp) {
-        return new GuardedClient(client.abandoningChangesIf(hangUp), watcher, bearer, channel);
+    /** For every call that changes items. */
+    public GuardedClient onBehalfOf(RequestSource request) {
+        return new GuardedClient(client.onBehalfOf(request), watcher, bearer, channel);
     }
 
     public Principal caller() {

@@ -23,13 +23,17 @@ final class Valve extends ChannelDuplexHandler {
     /** The objects around a buffer that waits to be sent. */
     private static final int WRITE_BYTES = 256;
 
+    private record Input(ByteBuf bytes, InputAge.Sent sent) {}
+
     private final Pace pace;
     private final IntConsumer onInput;
     private final LongConsumer onOutput;
     private final ChannelFutureListener onSlice;
-    private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+    private final InputAge age;
+    private final Queue<Input> input = new ArrayDeque<>(2);
     private @Nullable ChannelHandlerContext context;
     private long inputBytes;
+    private InputAge.Sent sipSent = new InputAge.Sent(0, 0);
     private int unsentWrites;
     private boolean endPending;
 
@@ -38,9 +42,10 @@ final class Valve extends ChannelDuplexHandler {
      * @param onOutput takes each change in the memory that output holds
      * @param onSlice is told how each slice of a long write ends, but the last, for which the write's own promise stands
      */
-    Valve(Pace pace, IntConsumer onInput, LongConsumer onOutput, ChannelFutureListener onSlice) {
+    Valve(Pace pace, InputAge age, IntConsumer onInput, LongConsumer onOutput, ChannelFutureListener onSlice) {
         this.onSlice = onSlice;
         this.pace = pace;
+        this.age = age;
         this.onInput = onInput;
         this.onOutput = onOutput;
     }
@@ -48,6 +53,11 @@ final class Valve extends ChannelDuplexHandler {
     /** The memory of the input that has not been passed on. */
     long inputBytes() {
         return inputBytes;
+    }
+
+    /** Of the bytes that were last passed on. */
+    InputAge.Sent sipSent() {
+        return sipSent;
     }
 
     boolean hasInput() {
@@ -61,21 +71,23 @@ final class Valve extends ChannelDuplexHandler {
     /** Passes the next few bytes, or else the end of the input, to the decoder. Returns how many; -1 for nothing. */
     int sip() {
         ChannelHandlerContext here = context;
-        ByteBuf first = input.peek();
-        if (here == null || (first == null && !endPending)) {
+        Input next = input.peek();
+        if (here == null || (next == null && !endPending)) {
             return -1;
         }
-        if (first == null) {
+        if (next == null) {
             endPending = false;
             here.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
             return 0;
         }
+        ByteBuf first = next.bytes;
+        sipSent = next.sent;
         int bytes = Math.min(first.readableBytes(), SIP_BYTES);
         // A decoder that kept part of a large buffer would keep all of it.
         boolean whole = first.capacity() <= SIP_BYTES;
         ByteBuf sip = whole ? first : first.readBytes(bytes);
         if (whole || !first.isReadable()) {
-            inputBytes -= input.remove().capacity();
+            inputBytes -= input.remove().bytes.capacity();
             if (!whole) {
                 first.release();
             }
@@ -92,7 +104,7 @@ final class Valve extends ChannelDuplexHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext removed) {
         context = null;
-        input.forEach(ByteBuf::release);
+        input.forEach(each -> each.bytes.release());
         input.clear();
     }
 
@@ -101,7 +113,7 @@ final class Valve extends ChannelDuplexHandler {
         ByteBuf bytes = (ByteBuf) message;
         pace.moved(bytes.readableBytes());
         inputBytes += bytes.capacity();
-        input.add(bytes);
+        input.add(new Input(bytes, age.sent()));
         onInput.accept(bytes.readableBytes());
     }
 

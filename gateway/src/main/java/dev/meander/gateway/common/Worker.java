@@ -11,44 +11,41 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
 
 /**
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
  * the loop, so a request never changes thread.
  *
- * @param pauses counts them, as {@link Pauses} does
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
  * @param parsing the turn to read a large body, for any thread
  */
 public record Worker(
-        Executor loop,
+        Loop loop,
         Backend backend,
         Limits limits,
         Metrics metrics,
-        IntSupplier pauses,
+        Polls polls,
         Bytes scratch,
         Set<Connection> connections,
         AtomicInteger commandWeight,
         ReadWindow reads,
         BackgroundQueue polygons,
         Semaphore parsing) {
-    public Worker(
-            Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics, IntSupplier pauses) {
-        this(loop, new Backend(client, client, security, new AccessGrants()), limits, metrics, pauses);
+    public Worker(Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
+        this(loop, new Backend(client, client, security, new AccessGrants()), limits, metrics);
     }
 
-    public Worker(Loop loop, Backend backend, Limits limits, Metrics metrics, IntSupplier pauses) {
+    /** From the loop. */
+    public Worker(Loop loop, Backend backend, Limits limits, Metrics metrics) {
         this(
                 loop,
                 backend,
                 limits,
                 metrics,
-                pauses,
+                new Polls(loop),
                 new Bytes(),
                 new HashSet<>(),
                 new AtomicInteger(),
@@ -68,6 +65,9 @@ public record Worker(
     public void tick() {
         List.copyOf(connections).forEach(Connection::tick);
         reads.tick();
+        // The other half is for the write's own wait.
+        var _ = backend.retentionMillis()
+                .thenAccept(known -> known.ifPresent(millis -> polls.tick(millis / 2 / Pace.TICK.toMillis())));
     }
 
     /** Reads an item, in its turn. */

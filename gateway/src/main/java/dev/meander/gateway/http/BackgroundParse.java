@@ -83,7 +83,7 @@ final class BackgroundParse {
     }
 
     private void count() {
-        if (exchange.connection.hasHungUp()) {
+        if (exchange.hasHungUp()) {
             throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
         }
         if (uncounted > 0) {

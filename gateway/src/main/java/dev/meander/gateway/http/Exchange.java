@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.client.RequestSource;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.common.Worker;
@@ -37,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +62,7 @@ final class Exchange {
     private @Nullable Target target;
     private @Nullable Route route;
     private @Nullable GuardedClient client;
+    private @Nullable RequestSource source;
     private @Nullable Bytes body;
     private @Nullable Runnable onWake;
     private @Nullable Gzip gzip;
@@ -104,6 +105,7 @@ final class Exchange {
                 append(content.content());
             }
             if (requestRead) {
+                source = connection.request();
                 if (packedBody && body != null) {
                     Gzip.unpack(takeBody(), this::append);
                 }
@@ -132,8 +134,14 @@ final class Exchange {
         return requireNonNull(client);
     }
 
-    <T> CompletableFuture<T> change(Function<GuardedClient, CompletableFuture<T>> call) {
-        return connection.change(client(), call);
+    /** For every call that changes items. */
+    GuardedClient writer() {
+        return client().onBehalfOf(requireNonNull(source));
+    }
+
+    /** Whether long work for it may as well end. */
+    boolean hasHungUp() {
+        return !connection.channel.isActive() || requireNonNull(source).isAbandoned(true);
     }
 
     Target target() {
@@ -380,7 +388,6 @@ final class Exchange {
     }
 
     private HttpHeaders describe(HttpResponse response, String type) {
-        keepAlive &= !connection.isStale();
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         if (!keepAlive) {
             response.headers().set(HttpHeaderNames.CONNECTION, "close");

@@ -120,7 +120,7 @@ final class ItemCalls {
                 .map(folding)
                 .toList();
         exchange.setLayers(Lists.transform(writes, Write::layer));
-        exchange.reply(exchange.change(client -> client.batch(writes)).thenApply(outcomes -> {
+        exchange.reply(exchange.writer().batch(writes).thenApply(outcomes -> {
             outcomes.stream()
                     .map(Outcome::error)
                     .filter(error -> error != null && CLUSTER_FAULTS.contains(error.code()))
@@ -152,7 +152,7 @@ final class ItemCalls {
         UnaryOperator<Write> folding = folding(target);
         target.refuseOthers();
         Write write = folding.apply(fields.toWrite(op, layer(target), id(target)));
-        return exchange.change(client -> client.writeOrRead(write));
+        return exchange.writer().writeOrRead(write);
     }
 
     private static UnaryOperator<Write> folding(Target target) {

@@ -61,6 +61,6 @@ final class LayerCalls {
             throw invalid("dropping a layer takes no body, and no condition");
         }
         String layer = exchange.target().segments().get(2);
-        exchange.reply(exchange.change(client -> client.dropLayer(layer)).thenApply(Json::dropped));
+        exchange.reply(exchange.writer().dropLayer(layer).thenApply(Json::dropped));
     }
 }

@@ -43,7 +43,6 @@ final class Outbox {
                 connection.advance();
             }));
         }
-        connection.answered();
         connection.hold(replies.size());
         gathered.add(replies.take());
     }

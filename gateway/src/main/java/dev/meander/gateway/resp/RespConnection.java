@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +78,9 @@ public final class RespConnection extends Connection {
         return requireNonNull(loggedIn);
     }
 
-    <T> CompletableFuture<T> change(Function<GuardedClient, CompletableFuture<T>> call) {
-        quitting |= isStale();
-        return change(client(), call);
+    /** For every call that changes items. To be asked for as the command starts. */
+    GuardedClient writer() {
+        return client().onBehalfOf(request());
     }
 
     /** Closes once every command so far has its reply, and ignores any that follow. */

@@ -8,6 +8,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.wire.AccessGrant.Right;
 import java.util.HashSet;
 import java.util.List;
@@ -59,27 +60,25 @@ final class WriteCommands {
         // Checks every name before any is written.
         additions.forEach(Addition::write);
         connection.drops.requireSettled(layer);
+        GuardedClient writer = connection.writer();
         return count(
                 connection,
                 RespConnection.MAX_WEIGHT,
                 additions,
                 addition -> connection.turns.take(
-                        layer, addition.id, connection.worker.loop(), () -> add(connection, addition)));
+                        layer, addition.id, connection.worker.loop(), () -> add(connection, writer, addition)));
     }
 
     static CompletableFuture<Reply> zrem(RespConnection connection, Arguments arguments) {
         String layer = arguments.key();
+        GuardedClient writer = connection.writer();
         return count(
                 connection,
                 RespConnection.MAX_WEIGHT,
                 arguments.rest(rest -> Write.delete(layer, rest.member())),
                 write -> connection
                         .turns
-                        .take(
-                                layer,
-                                write.id(),
-                                connection.worker.loop(),
-                                () -> connection.change(client -> client.write(write)))
+                        .take(layer, write.id(), connection.worker.loop(), () -> writer.write(write))
                         .thenApply(Outcome::existed));
     }
 
@@ -88,25 +87,25 @@ final class WriteCommands {
         List<String> layers = arguments.rest(Arguments::key);
         layers.forEach(ReadCommands::everywhere);
         connection.client().require(Right.DROP, layers);
+        GuardedClient writer = connection.writer();
         return count(
                 connection,
                 1,
                 layers,
                 layer -> connection
                         .drops
-                        .watch(layer, () -> connection.change(client -> client.dropLayer(layer)))
+                        .watch(layer, () -> writer.dropLayer(layer))
                         .thenApply(count -> count > 0));
     }
 
     /** Whether the member counts in the reply. Only CH needs to read it first. */
-    private static CompletableFuture<Boolean> add(RespConnection connection, Addition addition) {
+    private static CompletableFuture<Boolean> add(RespConnection connection, GuardedClient writer, Addition addition) {
         Optional<Point> target = Optional.of(Point.snapped(addition.point.lat(), addition.point.lon()));
         CompletableFuture<Optional<Point>> before = addition.countsMove
                 ? ReadCommands.locate(connection, addition.layer, addition.id)
                 : completedFuture(target);
-        return before.thenCompose(old -> connection
-                        .change(client -> client.write(addition.write()))
-                        .thenApply(saved -> !saved.existed() || !old.equals(target)))
+        return before.thenCompose(old ->
+                        writer.write(addition.write()).thenApply(saved -> !saved.existed() || !old.equals(target)))
                 .exceptionallyCompose(thrown -> {
                     MeanderException error = Errors.of(thrown);
                     boolean ruledOut = error.code() == ErrorCode.CONFLICT || error.code() == ErrorCode.NOT_FOUND;

@@ -151,7 +151,7 @@ class CommandMemoryTest implements Loop, Network {
     private Limits serve(long bytes) {
         Limits limits = new Limits(bytes, false);
         Metrics metrics = new Metrics(limits, new SlowCallLog(Duration.ofHours(1)));
-        worker = new Worker(this, client, Security.none(), limits, metrics, () -> 0);
+        worker = new Worker(this, client, Security.none(), limits, metrics);
         RespConnection.serve(worker, caller, new DropsInDoubt());
         return limits;
     }

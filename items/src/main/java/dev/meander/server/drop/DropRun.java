@@ -24,6 +24,7 @@ import dev.meander.wire.DropStepRequest;
 import dev.meander.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +39,11 @@ final class DropRun {
     /** Well within the shortest term that rebalancing leaves a leader. */
     private static final long SAVE_NANOS = 100_000_000;
 
+    static final Failure OVERTAKEN = Wire.failure(
+            Failure.Code.CONFLICT,
+            Wire.OVERTAKEN,
+            "the drop waited, and would now delete later writes of another connection; send it again if you still want it");
+
     private final Services services;
     private final LayerHome home;
     private final Span ownKeys;
@@ -46,6 +52,12 @@ final class DropRun {
 
     /** The drop as its own home has it. Until it has begun, only the name is set. */
     private Cut own = Cut.getDefaultInstance();
+
+    /** That of the caller who last asked for it, or 0. */
+    private long fence;
+
+    /** The id of the drop that its fence has stopped. */
+    private OptionalLong refused = OptionalLong.empty();
 
     private long wantedNanos;
     private boolean stopped;
@@ -69,10 +81,11 @@ final class DropRun {
         rounds.after(SAVE_NANOS, this::saveProgress);
     }
 
-    static DropRun begin(OwnerCalls calls, LayerHome home, Drop drop) {
+    static DropRun begin(OwnerCalls calls, LayerHome home, Drop drop, long fence) {
         DropRun run = new DropRun(calls, home);
-        run.want(drop);
-        run.round(ASK, List.of(Span.HOMES, Span.GROUND), _ -> {}, run::closeFirst);
+        run.want(drop, fence);
+        long askedMicros = run.services.clock().now();
+        run.round(ASK, List.of(Span.HOMES, Span.GROUND), _ -> {}, () -> run.checkFence(askedMicros));
         return run;
     }
 
@@ -91,10 +104,11 @@ final class DropRun {
     }
 
     /** A caller waits for this drop to begin. If none has yet, the last that was asked for will. */
-    void want(Drop drop) {
+    void want(Drop drop, long itsFence) {
         wantedNanos = services.loop().nanos();
         if (!hasBegun()) {
             own = Cut.newBuilder().setDrop(drop).build();
+            fence = itsFence;
         }
     }
 
@@ -122,6 +136,28 @@ final class DropRun {
 
     private boolean hasBegun() {
         return own.getRun() != 0;
+    }
+
+    boolean hasRefused(Drop drop) {
+        return refused.equals(OptionalLong.of(drop.getId()));
+    }
+
+    /**
+     * A gateway's drop that came after its fence, or has waited here for an outage, begins only if no other caller has written the layer
+     * since. A prompt one is not tested, or a layer that is always being written could never be dropped.
+     */
+    private void checkFence(long askedMicros) {
+        long outageMicros = services.map().failover().electionNanos() / 1000;
+        if (fence == 0 || Math.max(askedMicros, services.clock().now() - outageMicros) <= fence) {
+            closeFirst();
+            return;
+        }
+        Drop fenced = own.getDrop().toBuilder().setFence(fence).build();
+        rounds.run(
+                List.of(Span.HOMES),
+                _ -> DropStepRequest.newBuilder().setStep(step(ASK).setDrop(fenced)),
+                (_, reply) -> refused = reply.getOvertaken() ? OptionalLong.of(fenced.getId()) : refused,
+                () -> rounds.after(0, refused.isPresent() ? this::stop : this::closeFirst));
     }
 
     private void closeFirst() {

@@ -179,12 +179,14 @@ public final class DropService {
         final LayerHome home;
         final Drop drop;
         final long restore;
+        final long fence;
         final Consumer<Message.Builder> reply;
         final long reportNanos = services.loop().nanos() + REPORT_NANOS;
 
         Call(LayerHome home, Drop request, Consumer<Message.Builder> reply) {
             this.home = home;
-            this.drop = request.toBuilder().clearRestore().build();
+            this.drop = request.toBuilder().clearRestore().clearFence().build();
+            this.fence = request.getFence();
             this.restore = request.getRestore();
             this.reply = reply;
         }
@@ -223,7 +225,7 @@ public final class DropService {
             if (paused != null) {
                 fail(paused);
             } else {
-                answer(DropReply.newBuilder().setDrop(give(home.name())));
+                answer(DropReply.newBuilder().setDrop(give(home.name(drop.getCaller()))));
             }
         }
 
@@ -240,7 +242,7 @@ public final class DropService {
             } else if (!given.contains(drop)) {
                 answer(DropReply.newBuilder().setDrop(restamped()));
             } else if (run != null) {
-                run.want(drop);
+                run.want(drop, fence);
                 await(run);
             } else {
                 runs.values().removeIf(DropRun::hasEnded);
@@ -248,7 +250,7 @@ public final class DropService {
                     fail(TOO_MANY);
                     return;
                 }
-                run = DropRun.begin(calls, home, drop);
+                run = DropRun.begin(calls, home, drop, fence);
                 runs.put(home.layer(), run);
                 await(run);
             }
@@ -268,7 +270,13 @@ public final class DropService {
         }
 
         private void await(DropRun run) {
-            Runnable again = this::serve;
+            Runnable again = () -> {
+                if (run.hasRefused(drop)) {
+                    fail(DropRun.OVERTAKEN);
+                } else {
+                    serve();
+                }
+            };
             run.watch(again);
             services.loop().schedule(Math.max(0, reportNanos - services.loop().nanos()), () -> {
                 if (run.unwatch(again)) {

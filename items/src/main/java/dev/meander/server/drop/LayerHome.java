@@ -38,11 +38,12 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
     }
 
     /** A new drop. Its stamp is above that of every drop whose cut is chosen. */
-    Drop name() {
+    Drop name(long caller) {
         return Drop.newBuilder()
                 .setLayer(layer)
                 .setId(services.loop().random().nextLong())
                 .setStamp(nextStamp())
+                .setCaller(services.version().current() >= Protocol.SINCE_0_7 ? caller : 0)
                 .setCloses(isUpgraded())
                 .build();
     }

@@ -8,7 +8,7 @@ import dev.meander.wire.Failure;
 public final class Errors {
     public static final String CLOSED = "the client is closed";
     public static final String ABANDONED =
-            "the gateway was paused or the caller has closed its side, so the request may have been given up";
+            "the caller has closed its side, or the gateway was paused, so the request may have been given up";
 
     private Errors() {}
 

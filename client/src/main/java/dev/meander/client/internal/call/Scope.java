@@ -4,6 +4,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.client.ClientStage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.client.RequestSource;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.protocol.Loop;
@@ -13,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -66,8 +66,7 @@ public final class Scope {
     public final ClientOptions options;
     private final Group group;
     private final Consumer<MeanderException> onFailure;
-    private final int pauses;
-    private BooleanSupplier givenUp = () -> false;
+    private @Nullable RequestSource source;
     private long heldBytes;
     private long nameBytes;
     private long deadlineNanos;
@@ -89,7 +88,6 @@ public final class Scope {
         this.group = group;
         this.deadlineNanos = deadlineNanos;
         this.onFailure = onFailure;
-        this.pauses = group.usage.pauses.getAsInt();
         group.active.add(this);
     }
 
@@ -133,13 +131,13 @@ public final class Scope {
                 onFailure);
     }
 
-    /** Whether its caller may have given it up, so that it must change nothing more. */
-    public boolean isAbandoned() {
-        return pauses != group.usage.pauses.getAsInt() || givenUp.getAsBoolean();
+    /** Null unless it is a gateway's drop. */
+    public @Nullable RequestSource source() {
+        return source;
     }
 
-    public Scope abandonedIf(BooleanSupplier callerHasGone) {
-        givenUp = callerHasGone;
+    public Scope onBehalfOf(@Nullable RequestSource request) {
+        source = request;
         return this;
     }
 

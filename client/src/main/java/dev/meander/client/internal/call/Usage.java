@@ -3,14 +3,12 @@ package dev.meander.client.internal.call;
 import dev.meander.client.ClientStage;
 import dev.meander.client.internal.routing.SharedMap;
 import dev.meander.client.internal.routing.Stamps;
-import dev.meander.client.internal.routing.TransitLimits;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.HashPage;
 import dev.meander.protocol.StageTimes;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the threads of one client share: what their calls take of the limits in its {@link ClientOptions}, its spare memory, its map, and its doubts. */
@@ -22,9 +20,6 @@ public final class Usage {
     public volatile @Nullable Path scratchFolder;
 
     public final Stamps.Shared doubts = new Stamps.Shared();
-
-    /** Rises whenever the callers may have given up the changes that are in progress. */
-    public volatile IntSupplier pauses = () -> TransitLimits.UNWATCHED;
 
     public final StageTimes<ClientStage> stages = new StageTimes<>(ClientStage.class);
 

@@ -2,6 +2,7 @@ package dev.meander.client.internal.read;
 
 import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.RequestSource;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Operation;
 import dev.meander.client.internal.call.Scope;
@@ -11,11 +12,13 @@ import dev.meander.client.internal.routing.Peers;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Drop;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One question to the leader of a key's range, which is most often a home. */
@@ -83,7 +86,8 @@ public final class Locate extends Operation {
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
             return;
         }
-        if (request.hasDrop() && scope.isAbandoned()) {
+        RequestSource source = request.hasDrop() ? scope.source() : null;
+        if (source != null && source.isAbandoned(cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)) {
             fail(Errors.onLoop(ErrorCode.UNAVAILABLE, Errors.ABANDONED));
             return;
         }
@@ -91,13 +95,18 @@ public final class Locate extends Operation {
         asked = null;
         if (mayBeUnpacked() && isHurried() && !overloaded) {
             unpack(route);
-        } else if (peer != null && request.hasInsert() && !peer.isFresh(now)) {
-            // Sent to a server that has died or frozen, it would be in doubt.
+        } else if (peer != null && (request.hasInsert() || source != null) && !peer.isFresh(now)) {
+            // Sent to a server that has died or frozen, an insert would be in doubt. A fence needs the server's clock.
             cluster.peers.probe(peer);
             wakeBy(now + Math.min(nanosLeft(), Math.max(PING_POLL_NANOS, peer.silenceNanos(now) / 4)));
         } else if (route != null && peer != null) {
             asked = peer;
             Message.Builder message = request.toBuilder();
+            if (source != null && peer.clusterVersion >= Protocol.SINCE_0_7) {
+                Drop.Builder drop =
+                        message.getDropBuilder().setFence(cluster.peers.pastClock.at(source.fenceNanos(), peer));
+                drop.setCaller(drop.getStamp() == 0 ? source.connection() : drop.getCaller());
+            }
             if (request.hasInsert() && mayHaveTakenEffect()) {
                 message.getInsertBuilder().setRepeat(true);
             }
@@ -133,6 +142,11 @@ public final class Locate extends Operation {
             end();
             cluster.outages.served(key);
             onReply.accept(reply);
+            return;
+        }
+        if (failure.getCause().equals(Wire.OVERTAKEN)) {
+            scope.reword(UnaryOperator.identity());
+            fail(Errors.onLoop(ErrorCode.UNAVAILABLE, failure.getMessage()));
             return;
         }
         overloaded = failure.getCode() == Failure.Code.OVERLOADED;

@@ -32,7 +32,7 @@ public final class Peers {
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
     public final Stamps stamps;
-    public final TransitLimits transit;
+    public final PastClock pastClock = new PastClock();
     public final ExtraRequests extras;
 
     /** How far the cluster's time is ahead of the loop's. */
@@ -61,7 +61,6 @@ public final class Peers {
         this.map = map;
         this.loop = loop;
         this.stamps = stamps;
-        this.transit = new TransitLimits(loop);
         this.extras = new ExtraRequests(loop);
         this.calls = calls;
         this.reads = reads;
@@ -70,10 +69,9 @@ public final class Peers {
 
     /** For a call that may rightly take long. */
     public void call(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
-        Consumer<Message> then = transit.limit(peer, request, onReply);
         send(peer, calls, request, timeoutNanos, reply -> {
             heard(peer, peer.callDetector, reply, loop.nanos());
-            then.accept(reply);
+            onReply.accept(reply);
         });
     }
 
@@ -299,6 +297,7 @@ public final class Peers {
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (clock != 0) {
             peer.clockAheadMicros = clock - now / 1000;
+            pastClock.heard(peer.clockAheadMicros, now);
             peer.clusterVersion = version;
         }
     }

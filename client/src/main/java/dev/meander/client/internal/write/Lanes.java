@@ -166,7 +166,7 @@ final class Lanes {
                 PendingWrite pending = lane.queue.first();
                 if (pending.done
                         || pending.deadlineNanos <= now
-                        || pending.isAbandoned()
+                        || pending.isAbandoned(peer.clusterVersion)
                         || !route.span().contains(pending.homeKey())) {
                     owner.reconsider(pending);
                 } else if (peer.equals(pending.heldBy)) {

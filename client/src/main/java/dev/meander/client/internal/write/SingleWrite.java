@@ -2,11 +2,13 @@ package dev.meander.client.internal.write;
 
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.RequestSource;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The caller of one write, whose future fails unless the write is saved. */
-public record SingleWrite(CompletableFuture<Outcome> future, BooleanSupplier givenUp) implements PendingWrite.Caller {
+public record SingleWrite(
+        CompletableFuture<Outcome> future, @Nullable RequestSource source) implements PendingWrite.Caller {
     @Override
     public void done(int index, Outcome outcome) {
         MeanderException error = outcome.error();
@@ -20,10 +22,5 @@ public record SingleWrite(CompletableFuture<Outcome> future, BooleanSupplier giv
     @Override
     public boolean isBulk() {
         return false;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-        return givenUp.getAsBoolean();
     }
 }

@@ -71,6 +71,16 @@ public final class WriteSpec {
         return extras.patch != null && !extras.patch.getOrInsert();
     }
 
+    boolean onlyAdds() {
+        Patch patch = extras.patch;
+        return patch != null
+                && !patch.getAdd().isEmpty()
+                && patch.getKeepPosition()
+                && patch.getKeepValue()
+                && extras.attributes.isEmpty()
+                && extras.ttlMillis == 0;
+    }
+
     /** Null for a write that gives its item no new position. */
     @Nullable
     Key destination() {

@@ -154,8 +154,8 @@ public final class Writer implements Lanes.Owner {
         Route route = cluster.map.route(pending.homeKey());
         if (closed) {
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.CLOSED);
-        } else if (pending.isAbandoned()) {
-            PendingWrite awaited = pending.unfold(put -> !put.caller.isAbandoned());
+        } else if (pending.isAbandoned(cluster.feed.clusterVersion())) {
+            PendingWrite awaited = pending.unfold(put -> !put.hasLostCaller(cluster.feed.clusterVersion()));
             order.fail(pending, ErrorCode.UNAVAILABLE, Errors.ABANDONED);
             if (awaited != null) {
                 release(awaited);
@@ -316,7 +316,11 @@ public final class Writer implements Lanes.Owner {
         switch (failure.getCode()) {
             case CONFLICT -> {
                 resends.answered(peer, pending);
-                conflicted(pending, result);
+                if (failure.getCause().equals(Wire.OVERTAKEN)) {
+                    overtaken(pending, peer, failure);
+                } else {
+                    conflicted(pending, result);
+                }
             }
             case MISROUTED -> {
                 if (pending.tour != null) {
@@ -362,6 +366,16 @@ public final class Writer implements Lanes.Owner {
                 pending.tour = null;
                 delayed.add(pending);
             }
+        }
+    }
+
+    /** The home has no receipt of the write, and refuses every copy that has a fence. */
+    private void overtaken(PendingWrite pending, Peer peer, Failure failure) {
+        if (pending.hasBetterFence(peer, cluster.peers.pastClock)) {
+            ready.add(pending);
+        } else {
+            pending.inDoubt &= pending.sentUnfenced;
+            order.fail(pending, ErrorCode.UNAVAILABLE, failure.getMessage());
         }
     }
 

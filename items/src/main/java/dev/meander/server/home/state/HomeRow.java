@@ -119,7 +119,11 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
 
     /** That of its last change, be it only to a receipt. */
     long newestVersion() {
-        return receipts.stream().mapToLong(Receipt::version).reduce(version, Math::max);
+        long newest = version;
+        for (Receipt receipt : receipts) {
+            newest = Math.max(newest, receipt.version);
+        }
+        return newest;
     }
 
     /** Whether nothing in it matters to a home that has forgotten the versions up to this one. */

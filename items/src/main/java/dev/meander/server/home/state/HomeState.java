@@ -97,6 +97,7 @@ public final class HomeState implements RangeState {
     private final InsertReceipts inserts;
     private final LayerCuts cuts;
     private final RestoreFence fence;
+    private final LayerFences layerFences;
     private long items;
     private long bytes;
     private long highestVersion;
@@ -131,6 +132,7 @@ public final class HomeState implements RangeState {
         this.inserts = new InsertReceipts(meta);
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
+        this.layerFences = new LayerFences(highestVersion);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
                 .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
@@ -238,7 +240,10 @@ public final class HomeState implements RangeState {
     public DropStepReply report(DropStep step) {
         DropStepReply.Builder reply =
                 DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
-        Cut cut = cuts.of(step.getDrop(), step.getRun());
+        Drop drop = step.getDrop();
+        reply.setOvertaken(
+                drop.getFence() != 0 && layerFences.stops(drop.getLayer(), drop.getCaller(), drop.getFence()));
+        Cut cut = cuts.of(drop, step.getRun());
         if (cut != null) {
             long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
             reply.setCut(cut)
@@ -426,16 +431,12 @@ public final class HomeState implements RangeState {
         }
         if (write.getClient() == 0) {
             boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
-            return due
-                    ? change(
-                            name,
-                            row,
-                            write,
-                            new HomeRow(
-                                    HomeRow.NOWHERE, nextVersion(batch.getClock()), row.liveReceipts(forgotten, null)),
-                            batch,
-                            changes)
-                    : NOT_DUE;
+            if (!due) {
+                return NOT_DUE;
+            }
+            long version = nextVersion(batch.getClock());
+            List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, null), write, false, batch);
+            return change(name, row, write, new HomeRow(HomeRow.NOWHERE, version, receipts), batch, changes);
         }
         Receipt last = row.receiptOf(write.getClient(), forgotten);
         if (last != null && last.stamp() == write.getStamp()) {
@@ -462,16 +463,27 @@ public final class HomeState implements RangeState {
         if (inspected != 0 && (!exists || row.version() != inspected)) {
             return OVERTAKEN;
         }
-        highestVersion += Integer.toUnsignedLong(write.getFolded());
-        long version = nextVersion(leastVersion(write, batch.getClock()));
         boolean conflict = write.getUnmet()
                 || (write.getIfAbsent() && exists)
                 || (needsItem(write) && !exists)
                 || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
+        if (!conflict && WriteFence.hasWaited(write, batch.getClock()) && !(write.getOnlyAdds() && exists)) {
+            if (write.getFence() < forgotten) {
+                return refusal(WriteFence.TOO_OLD);
+            }
+            if (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write)) {
+                return refusal(WriteFence.OVERTAKEN);
+            }
+        }
+        highestVersion += Integer.toUnsignedLong(write.getFolded());
+        long version = nextVersion(leastVersion(write, batch.getClock()));
+        if (!conflict) {
+            layerFences.saved(name.layer(), write.getCaller(), write.getCaller() == 0 ? version : write.getBegan());
+        }
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt =
                 new Receipt(write.getClient(), write.getStamp(), version, exists, conflict, write.getFieldsAfter());
-        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
+        List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, receipt), write, !conflict, batch);
         if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, exists, false);
@@ -483,6 +495,15 @@ public final class HomeState implements RangeState {
                         ? batch.getLatestMs() + write.getTtlMs()
                         : write.hasPatch() && exists ? row.deadline() : 0;
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch, changes);
+    }
+
+    /** With the row's next mark, if the write names a caller. One that saves nothing of its caller's leaves the fence as it is. */
+    private List<Receipt> marked(HomeRow row, List<Receipt> receipts, Write write, boolean saves, HomeBatch batch) {
+        if (write.getCaller() == 0) {
+            return receipts;
+        }
+        WriteFence before = WriteFence.of(row, forgotten);
+        return (saves ? before.after(write, batch.getClock()) : before).marking(receipts, nextVersion(0));
     }
 
     private Insertion insert(InsertRequest request, long clock, Changes changes) {
@@ -508,6 +529,7 @@ public final class HomeState implements RangeState {
                     && fence.admit(name, common) == null;
             if (taken) {
                 highestVersion = row.version();
+                layerFences.saved(name.layer(), 0, highestVersion);
                 store(name, HomeRow.ABSENT, row, changes);
             }
             return taken;
@@ -601,6 +623,9 @@ public final class HomeState implements RangeState {
                         ? new Receipt(r.client(), r.stamp(), version, r.existed(), false, r.fields())
                         : r)
                 .toList();
+        if (WriteFence.markOf(row, forgotten) != null) {
+            receipts = WriteFence.of(row, forgotten).marking(receipts, nextVersion(0));
+        }
         HomeRow next = dropped
                 ? new HomeRow(HomeRow.NOWHERE, version, receipts)
                 : new HomeRow(row.cell(), version, row.deadline(), receipts);
@@ -798,6 +823,7 @@ public final class HomeState implements RangeState {
                         .toList())
                 .build();
         HomeState right = new HomeState(moved, meta);
+        right.layerFences.copyFrom(layerFences);
         counts = null;
         meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
         items -= totals[0];

@@ -13,6 +13,7 @@ import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -240,6 +241,14 @@ public final class LayerCuts {
                 && byLayer.get(name.layer()).stream()
                         .filter(cut -> cut.getCleared() != 0 || Version2Cuts.outdatesAtOnce(cut))
                         .anyMatch(cut -> stamp < outdatesBelow(cut));
+    }
+
+    /** Whether another caller has asked for a drop of the layer after the write's fence. See {@link WriteFence}. */
+    boolean overtakes(ItemName name, Write write) {
+        return !byLayer.isEmpty()
+                && byLayer.get(name.layer()).stream()
+                        .map(Cut::getDrop)
+                        .anyMatch(drop -> drop.getStamp() > write.getFence() && drop.getCaller() != write.getCaller());
     }
 
     /** Whether no drop stands against a bulk insert of this stamp. */

@@ -1,6 +1,7 @@
 package dev.meander.server.home.write;
 
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.wire.Write;
 import java.util.Comparator;
@@ -15,6 +16,9 @@ import java.util.Set;
  */
 final class Expirer {
     private record Due(ItemName name, HomeRow row) {}
+
+    /** A write that names a caller keeps its row's mark, so an expiry stops no write that has waited. */
+    private static final long CALLER = 1;
 
     private final HomeLeader home;
     private final Set<ItemName> running = new HashSet<>();
@@ -63,6 +67,7 @@ final class Expirer {
                     .setName(name.toWire())
                     .setDelete(true)
                     .setBackground(true)
+                    .setCaller(home.services.version().current() >= Protocol.SINCE_0_7 ? CALLER : 0)
                     .build();
             home.submit(new HomeLeader.Request(name, delete, HomeLeader.Terms.NONE, result -> running.remove(name)));
         }

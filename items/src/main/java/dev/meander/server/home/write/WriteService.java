@@ -9,6 +9,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -98,7 +99,7 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            HomeLeader.Request one = new HomeLeader.Request(name, write, terms, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, dated(write), terms, result -> {
                 room.leave(bytes);
                 if (!handBacks.isEmpty()) {
                     handBacks.remove(position);
@@ -117,6 +118,16 @@ public final class WriteService {
         }
         room.addRequest(requestBytes);
         outcomes.countDown();
+    }
+
+    /** By this server's clock, since a gateway's idea of it is behind by the delay of a reply. */
+    private Write dated(Write write) {
+        return write.getCaller() == 0
+                ? write
+                : write.toBuilder()
+                        .setBegan(services.clock().now() - Math.max(0, write.getWaitedMicros()))
+                        .clearWaitedMicros()
+                        .build();
     }
 
     private static Set<String> grantedLayers(WriteRequest request, Caller caller) {
@@ -215,8 +226,11 @@ public final class WriteService {
         if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
             return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
         }
-        if (write.getClient() == 0) {
-            return Wire.failure(Failure.Code.INVALID, "a write needs a client id");
+        if (write.getClient() <= 0 || write.getCaller() < 0) {
+            return Wire.failure(Failure.Code.INVALID, "a write needs a client id above 0");
+        }
+        if (write.getCaller() != 0 && services.version().current() < Protocol.SINCE_0_7) {
+            return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
         }
         if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {
             return Wire.failure(Failure.Code.STALE_STAMP, "the write's stamp is ahead of the server's clock");

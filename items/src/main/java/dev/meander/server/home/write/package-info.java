@@ -57,10 +57,9 @@
  *   <li><b>A client drops a layer while one of its writes to it is in doubt.</b> That write could bring its item back.
  *       So the client first makes it stale, by a write with a higher stamp whose condition cannot hold (the client's
  *       {@code Outranking}).
- *   <li><b>A gateway is paused, and its caller gives up meanwhile.</b> The gateway counts its own pauses (its
- *       {@code Pauses}). It starts no write from a connection that may hold input from before the end of a pause
- *       ({@code StaleInput}), and its client sends no write that began before then. Each write and drop also says by
- *       when it must reach the server ({@code TransitLimits}).
+ *   <li><b>A gateway's caller gives up, and goes on through another.</b> The first gateway may still send the write, under
+ *       a new stamp. So the write also says how long it has waited, and the home refuses it if that would overwrite a later
+ *       one ({@code WriteFence}).
  * </ol>
  */
 package dev.meander.server.home.write;

@@ -1,0 +1,108 @@
+package dev.meander.gateway.common;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+
+/**
+ * How old a connection's input may be. Bytes do not say when they were sent, but they came after their socket was last empty. It
+ * stands first in the pipeline, before TLS, to see each read of the socket.
+ */
+public final class InputAge extends ChannelInboundHandlerAdapter {
+    /** A time before the connection was made. */
+    public static final AttributeKey<Long> MADE_AFTER = AttributeKey.valueOf(InputAge.class, "made");
+
+    /** More than this may have filled the socket, so that further input has waited at the caller. */
+    private static final int BACKLOG_BYTES = 16 << 10;
+
+    /** Unless the socket was empty as lately as this. */
+    private static final long BACKLOG_NANOS = 50_000_000;
+
+    /** For how long in all the socket must be empty after such a backlog, which gives the rest of it time to come. */
+    private static final long SETTLE_NANOS = 100_000_000;
+
+    /** What a read that empties the socket counts for, since a busy connection is never quiet. */
+    private static final long READ_NANOS = 5_000_000;
+
+    /** Between these times. */
+    record Sent(long afterNanos, long beforeNanos) {}
+
+    private final Polls polls;
+    private long emptyNanos;
+    private long bytesSinceEmpty;
+    private long settledNanos;
+
+    /** Since then the socket has been polled and has had nothing, or the greatest value while it is not being read. */
+    private long quietNanos;
+
+    private long openNanos;
+    private boolean ended;
+
+    InputAge(Polls polls) {
+        this.polls = polls;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        emptyNanos =
+                Objects.requireNonNullElse(context.channel().attr(MADE_AFTER).get(), polls.polled());
+        quietNanos = polls.now();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        boolean emptied = bytes.isWritable();
+        noteQuiet();
+        quietNanos = Math.max(quietNanos, polls.now());
+        bytesSinceEmpty += bytes.readableBytes();
+        context.fireChannelRead(bytes);
+        if (emptied) {
+            wasEmpty(polls.latest(), READ_NANOS);
+        }
+    }
+
+    /** Of the input that has just been read, while it is passed on. */
+    Sent sent() {
+        return new Sent(emptyNanos, polls.now());
+    }
+
+    void setReading(boolean reading) {
+        if (!reading) {
+            noteQuiet();
+            quietNanos = Long.MAX_VALUE;
+        } else if (quietNanos == Long.MAX_VALUE && !ended) {
+            quietNanos = polls.now();
+        }
+    }
+
+    /** The caller has closed its side, its TLS session or the connection. */
+    void end() {
+        setReading(false);
+        ended = true;
+    }
+
+    /** Whether the caller has closed, and was seen not to have done so at this time. */
+    boolean hasEndedAfter(long nanos) {
+        return ended && openNanos >= nanos;
+    }
+
+    private void noteQuiet() {
+        long polled = polls.polled();
+        if (polled > quietNanos) {
+            openNanos = polled;
+            wasEmpty(polled, polled - quietNanos);
+        }
+    }
+
+    private void wasEmpty(long nanos, long forNanos) {
+        settledNanos += forNanos;
+        if (bytesSinceEmpty < BACKLOG_BYTES || nanos - emptyNanos < BACKLOG_NANOS || settledNanos >= SETTLE_NANOS) {
+            emptyNanos = Math.max(emptyNanos, nanos);
+            bytesSinceEmpty = 0;
+            settledNanos = 0;
+        }
+    }
+}

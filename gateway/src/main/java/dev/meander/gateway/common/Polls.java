@@ -1,0 +1,77 @@
+package dev.meander.gateway.common;
+
+import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/**
+ * Knows a time since which a loop has polled its sockets. A socket that has had nothing to read was empty then, and so one timer
+ * serves all of the loop's connections. The clock alone would not do, since the loop may have stood still.
+ */
+public final class Polls {
+    private static final long BEAT_NANOS = 10_000_000;
+
+    /** A gap between beats that counts as a pause, for a cluster without fences. */
+    private static final long PAUSE_NANOS = 1_000_000_000;
+
+    private final Loop loop;
+
+    /** The loop polls between any two beats. One poll may be cut short, by a signal or by too many sockets, so the oldest counts. */
+    private final long[] beats = new long[3];
+
+    /** When the worker's latest ticks were, oldest first. */
+    private final ArrayDeque<Long> ticks = new ArrayDeque<>();
+
+    private long horizon;
+    private long resumed;
+
+    /** From the loop. */
+    public Polls(Loop loop) {
+        this.loop = loop;
+        Arrays.fill(beats, loop.nanos());
+        beat();
+    }
+
+    private void beat() {
+        long now = loop.nanos();
+        resumed = now - latest() >= PAUSE_NANOS ? now : resumed;
+        System.arraycopy(beats, 1, beats, 0, beats.length - 1);
+        beats[beats.length - 1] = now;
+        // After a long turn, catch up in the next few.
+        loop.schedule(now - polled() > beats.length * BEAT_NANOS ? 1 : BEAT_NANOS, this::beat);
+    }
+
+    /** To be called every {@link Pace#TICK}, with how many ticks the {@link #horizon} lies back. */
+    void tick(long depth) {
+        ticks.add(loop.nanos());
+        while (ticks.size() > depth) {
+            horizon = ticks.remove();
+        }
+    }
+
+    long now() {
+        return loop.nanos();
+    }
+
+    /** All sockets that are being read have been polled since. */
+    public long polled() {
+        return beats[0];
+    }
+
+    /** A time before the task that now runs began, however long the loop has stood still in it. */
+    long latest() {
+        return beats[beats.length - 1];
+    }
+
+    /**
+     * No request counts as older. A long pipe never lets its socket run empty, and homes refuse a write that is older than they
+     * remember. It goes by ticks, so a pause does not move it.
+     */
+    long horizon() {
+        return horizon;
+    }
+
+    boolean hasPausedSince(long nanos) {
+        return resumed > nanos || loop.nanos() - latest() >= PAUSE_NANOS;
+    }
+}

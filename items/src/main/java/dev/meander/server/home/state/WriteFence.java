@@ -1,0 +1,84 @@
+package dev.meander.server.home.state;
+
+import dev.meander.protocol.Wire;
+import dev.meander.server.home.state.HomeRow.Receipt;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a write that has waited in a gateway from undoing a later one.
+ *
+ * <p>The problem: a caller deletes an item, hears nothing, gives up, and puts the item through another connection. The delete
+ * still waits in the first gateway, which cannot know that its caller has gone. Made now, it would undo the put.
+ *
+ * <p>So a gateway's write names its connection, and its <em>fence</em>: the earliest time at which its caller may have given it up.
+ * Invariant: it takes no effect after a write of another connection that began after its fence. Beginnings are compared, and not
+ * commits, or writes that queue for a busy item, or through a failover, would refuse each other.
+ *
+ * <p>An instance is what one row says: no saved write of the name began after {@code began}. If {@code caller} is not 0, that
+ * connection made the last one, and no other's had begun after that write's fence. A connection's fences never fall, so its next
+ * write passes too, which a long pipeline needs.
+ *
+ * <p>The row keeps this as its <em>mark</em>: a receipt with the connection's number inverted in place of a client, {@code began} in place
+ * of a stamp, and a version of its own. Only gateways' writes leave one. Once anything newer is in the row, that version stands for
+ * both.
+ */
+record WriteFence(long caller, long began) {
+    static final Failure OVERTAKEN = Wire.failure(
+            Failure.Code.CONFLICT,
+            Wire.OVERTAKEN,
+            "the write waited in the gateway, and would now overwrite a later one of another connection; send it again if you still want it");
+
+    static final Failure TOO_OLD = Wire.failure(
+            Failure.Code.CONFLICT,
+            Wire.OVERTAKEN,
+            "the write waited in the gateway for longer than servers remember later ones (notes.retention-ms); send it again");
+
+    /** Replicas drop what is forgotten at different times, so nothing older than that may count. */
+    static WriteFence of(HomeRow row, long forgotten) {
+        Receipt mark = markOf(row, forgotten);
+        return mark != null
+                ? new WriteFence(~mark.client(), mark.stamp())
+                : new WriteFence(0, Math.max(forgotten, row.newestVersion()));
+    }
+
+    /** Null unless the row has one that is up to date. */
+    static @Nullable Receipt markOf(HomeRow row, long forgotten) {
+        for (Receipt receipt : row.receipts()) {
+            if (receipt.client() < 0 && receipt.version() > forgotten && receipt.version() == row.newestVersion()) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
+    /** Versions may run ahead of the clock, so without this test they would stop a write that has only just come. */
+    static boolean hasWaited(Write write, long clock) {
+        return write.getFence() != 0 && write.getFence() < clock;
+    }
+
+    boolean stops(Write write) {
+        return began > write.getFence() && caller != write.getCaller();
+    }
+
+    /** Once the write is saved. */
+    WriteFence after(Write write, long clock) {
+        boolean passed = !hasWaited(write, clock) || !stops(write);
+        return new WriteFence(passed ? write.getCaller() : 0, Math.max(began, write.getBegan()));
+    }
+
+    /** These receipts with this as their mark. Its version must be above all others of the row. */
+    List<Receipt> marking(List<Receipt> receipts, long version) {
+        List<Receipt> marked = new ArrayList<>(receipts.size() + 1);
+        for (Receipt receipt : receipts) {
+            if (receipt.client() >= 0) {
+                marked.add(receipt);
+            }
+        }
+        marked.add(new Receipt(~caller, Math.min(began, version - 1), version, false, false));
+        return marked;
+    }
+}

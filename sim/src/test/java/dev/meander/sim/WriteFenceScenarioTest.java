@@ -1,0 +1,283 @@
+package dev.meander.sim;
+
+import static dev.meander.sim.Stage.bike;
+import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.Item;
+import dev.meander.client.RequestSource;
+import dev.meander.client.Write;
+import dev.meander.protocol.Protocol;
+import dev.meander.sim.RedisGateway.Caller;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import dev.meander.wire.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write waits in one gateway, while its caller goes on through another. No caller here closes its connection. */
+class WriteFenceScenarioTest {
+    private static final String OVERTAKEN = "-ERR unavailable: the (write|drop) waited.*";
+
+    private Stage stage = new Stage(1, 3, Map.of());
+    private SimClient slow = stage.cluster.addClient(options -> options);
+    private RedisGateway gateway = new RedisGateway(stage, slow.loop, slow.client);
+    private Caller caller = gateway.connect();
+    private final Caller other = new RedisGateway(stage, stage.client.loop, stage.client.client).connect();
+
+    private record Source(long connection, long fenceNanos, long beganNanos) implements RequestSource {
+        @Override
+        public boolean isAbandoned(boolean fenced) {
+            return false;
+        }
+    }
+
+    WriteFenceScenarioTest() {
+        caller.call("GEOADD bikes 1 1 old");
+        stage.world.runFor(SECONDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ZREM bikes old, GEOADD bikes 2 2 old",
+        "GEOADD bikes 3 3 old, GEOADD bikes 2 2 old",
+        "GEOADD bikes CH 3 3 old, GEOADD bikes 2 2 old",
+        "GEOADD bikes 3 3 old, ZREM bikes old",
+        "GEOADD bikes NX 3 3 old, ZREM bikes old",
+        "GEOADD bikes 3 3 new, ZREM bikes new",
+        "GEOADD bikes 3 3 new, DEL bikes",
+        "DEL bikes, GEOADD bikes 2 2 new"
+    })
+    void aWriteThatWaitedInAnOutageUndoesNoLaterOne(String waiting, String later) {
+        Runnable heal = cutOff();
+        caller.send(waiting);
+        stage.world.runFor(200 * MILLIS);
+        assertThat(other.call(later).getFirst()).startsWith(":");
+        List<String> saved = positions();
+        heal.run();
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+        assertThat(positions()).isEqualTo(saved);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ZREM bikes old, 1", "ZREM bikes old, 100", "DEL bikes, 1", "DEL bikes, 100"})
+    void aWriteThatAPausedGatewayReadsLateUndoesNoLaterOne(String waiting, int seconds) {
+        slow.loop.pause();
+        stage.world.runFor(200 * MILLIS);
+        other.call("GEOADD bikes 2 2 old");
+        stage.world.runFor(seconds * SECONDS);
+        slow.loop.resume();
+
+        assertThat(caller.call(waiting).getFirst()).matches(OVERTAKEN);
+        assertThat(get("old")).isPresent();
+    }
+
+    @Test
+    void aPutFromAPauseDoesNotBringBackAnItemWhoseDeleteIsForgotten() {
+        slow.loop.pause();
+        stage.world.runFor(SECONDS);
+        other.call("ZREM bikes old");
+        stage.world.runFor(100 * SECONDS);
+        slow.loop.resume();
+
+        assertThat(caller.call("GEOADD bikes 3 3 old").getFirst()).matches(OVERTAKEN);
+        stage.world.runFor(SECONDS);
+        assertThat(caller.call("GEOADD bikes 3 3 old")).containsExactly(":1");
+    }
+
+    @Test
+    void aLaterWriteStillCountsAfterTheServersClockHasLeapt() {
+        Runnable heal = cutOff();
+        stage.world.runFor(2 * SECONDS);
+        caller.send("ZREM bikes old");
+        stage.world.runFor(200 * MILLIS);
+        other.call("GEOADD bikes 2 2 old");
+        Machine fast = stage.cluster.machines.getLast();
+        fast.stop(false);
+        fast.computer.jumpWallClock(3600 * SECONDS);
+        fast.start();
+        stage.world.runFor(3 * SECONDS);
+        heal.run();
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+    }
+
+    @Test
+    void aLaterWriteOfAJavaClientCountsToo() {
+        Runnable heal = cutOff();
+        caller.send("ZREM bikes old");
+        stage.world.runFor(200 * MILLIS);
+        await(stage.client.client.put("bikes", "old", 2, 2, new byte[0]));
+        heal.run();
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+    }
+
+    @Test
+    void aLaterPutIsNotFoldedIntoOneThatItHasOvertaken() {
+        long now = slow.loop.nanos();
+        var first = onBehalf(1, now).put("bikes", "old", 5, 5, new byte[0]);
+        var later = onBehalf(2, now).put("bikes", "old", 2, 2, new byte[0]);
+        var waited =
+                slow.client.onBehalfOf(new Source(3, now - 400 * MILLIS, now)).put("bikes", "old", 3, 3, new byte[0]);
+        stage.cluster.await("the puts", 10, waited::isDone);
+
+        assertThat(List.of(first, later)).allMatch(put -> !put.isCompletedExceptionally());
+        assertThat(get("old").orElseThrow().lat()).isEqualTo(2);
+    }
+
+    @Test
+    void aPipelineThatWaitedIsNotStoppedByItsOwnWritesOrThoseOfOtherItems() {
+        Runnable heal = cutOff();
+        caller.send(
+                "GEOADD bikes 3 3 old",
+                "GEOADD bikes NX 4 4 old",
+                "ZREM bikes old",
+                "GEOADD lockers 1 1 a",
+                "DEL lockers",
+                "GEOADD lockers 1 1 a",
+                "GEOADD bikes 5 5 old");
+        stage.world.runFor(SECONDS);
+        other.call("GEOADD bikes 2 2 new", "GEOADD bikes NX 2 2 old");
+        heal.run();
+
+        assertThat(caller.replies(7)).containsExactly(":0", ":0", ":1", ":1", ":1", ":1", ":1");
+    }
+
+    @Test
+    void aPipelineThatLastsLongerThanHomesRememberIsServed() {
+        stage.cluster.network.lag(slow.computer, 20 * MILLIS);
+        long began = stage.world.now();
+        String[] commands = IntStream.range(0, 2000)
+                .mapToObj(i -> i % 2 == 0 ? "GEOADD bikes 1 1 b" + i % 7 : "ZCARD lockers")
+                .toArray(String[]::new);
+
+        assertThat(caller.call(commands)).allMatch(reply -> reply.startsWith(":"));
+        assertThat(stage.world.now() - began).isGreaterThan(60 * SECONDS);
+    }
+
+    @Test
+    void writesThatBeganTogetherAllOutlastAFailover() {
+        List<Caller> callers = new ArrayList<>(List.of(other));
+        IntStream.range(0, 20).forEach(_ -> callers.add(gateway.connect()));
+        stage.leader(bike(0).stored().homeKey()).stop(true);
+        for (Caller each : callers) {
+            each.send("ZREM bikes b0");
+            stage.world.runFor(2 * MILLIS);
+        }
+
+        assertThat(callers).allSatisfy(each -> assertThat(each.replies(1)).containsExactly(":0"));
+    }
+
+    @Test
+    void anAddThatWaitedStillCounts() {
+        Write add = Write.patch("bikes", "old").add("rides", 1);
+        Runnable heal = cutOff();
+        var waited = onBehalf(1, slow.loop.nanos()).write(add);
+        stage.world.runFor(SECONDS);
+        await(stage.client.client.write(add));
+        heal.run();
+
+        assertThat(await(waited).fields()).containsEntry("rides", 2.0);
+    }
+
+    @Test
+    void anExpiryStopsNoWriteThatWaited() {
+        await(stage.client.client.write(
+                Write.put("bikes", "old", 1, 1, new byte[0]).ttl(Duration.ofSeconds(1))));
+        Runnable heal = cutOff();
+        caller.send("GEOADD bikes 3 3 old");
+        stage.cluster.await("the expiry", 8, () -> get("old").isEmpty());
+        heal.run();
+
+        assertThat(caller.replies(1)).containsExactly(":1");
+    }
+
+    @Test
+    void aPromptDropOfALayerThatIsAlwaysWrittenIsMade() {
+        caller.send("DEL bikes");
+        other.call(Collections.nCopies(500, "GEOADD bikes 2 2 new").toArray(String[]::new));
+
+        assertThat(caller.replies(1)).containsExactly(":1");
+    }
+
+    /** Its first attempt has been lost, and the home's refusal of the second holds for both. */
+    @Test
+    void aWriteInDoubtIsRefusedForGood() {
+        List<Message> held = new ArrayList<>();
+        stage.cluster.network.setCensor(message -> {
+            boolean deletes =
+                    message.hasWrite() && message.getWrite().getWrites(0).getDelete();
+            return deletes && held.isEmpty() && held.add(message) ? Message.getDefaultInstance() : message;
+        });
+        caller.send("ZREM bikes old");
+        stage.world.runFor(200 * MILLIS);
+        other.call("GEOADD bikes 2 2 old");
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+        assertThat(held).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ZREM bikes old", "DEL bikes"})
+    void beforeTheUpgradeNoWriteFromAPauseIsMade(String waiting) {
+        stage = Stage.atVersion(Protocol.SINCE_0_7 - 1, 1, 3, Map.of());
+        slow = stage.cluster.addClient(options -> options);
+        gateway = new RedisGateway(stage, slow.loop, slow.client);
+        caller = gateway.connect();
+        caller.call("GEOADD bikes 1 1 old");
+        slow.loop.pause();
+        stage.world.runFor(2 * SECONDS);
+        slow.loop.resume();
+
+        assertThat(caller.call(waiting).getFirst())
+                .startsWith("-ERR unavailable")
+                .contains("paused");
+        stage.world.runFor(SECONDS);
+        assertThat(caller.call(waiting)).containsExactly(":1");
+    }
+
+    @Test
+    void aLateRequestOfAnOldGatewayIsTurnedBack() {
+        stage.cluster.network.setCensor(message ->
+                message.hasWrite() ? message.toBuilder().setLatestClock(1).build() : message);
+
+        assertThat(caller.call("ZREM bikes old").getFirst()).startsWith("-ERR unavailable");
+    }
+
+    private AsyncClient onBehalf(long connection, long nanos) {
+        return slow.client.onBehalfOf(new Source(connection, nanos + 100 * MILLIS, nanos));
+    }
+
+    private Runnable cutOff() {
+        return stage.cluster.network.separate(
+                List.of(slow.computer),
+                stage.cluster.machines.stream().map(machine -> machine.computer).toList());
+    }
+
+    private List<String> positions() {
+        return List.of(get("old").toString(), get("new").toString());
+    }
+
+    private Optional<Item> get(String id) {
+        return await(stage.client.client.get("bikes", id));
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        stage.cluster.await("the call", 20, call::isDone);
+        return call.join();
+    }
+}
