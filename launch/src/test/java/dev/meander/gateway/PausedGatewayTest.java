@@ -75,7 +75,7 @@ class PausedGatewayTest {
             try (caller) {
                 caller.shutdownOutput();
                 assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
-                        .containsPattern("the (write|drop) waited");
+                        .containsPattern("the (write|drop) waited|the caller has closed its side");
             }
         }
         assertThat(later)

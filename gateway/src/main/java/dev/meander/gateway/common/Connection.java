@@ -240,6 +240,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         boolean reading = valve.inputBytes() <= READ_AHEAD_BYTES && !inputEnded;
         age.setReading(reading);
         channel.config().setAutoRead(reading);
+        if (working()) {
+            age.working();
+        }
         if (inputEnded && drained && !busy()) {
             closeWhenSent();
         }
@@ -306,6 +309,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Writes now and flushes later, so that the replies of one turn of the loop share a system call. */
     @CanIgnoreReturnValue
     public final ChannelFuture send(Object message) {
+        age.answered();
         if (!flushing) {
             flushing = true;
             worker.loop().execute(() -> {
@@ -314,6 +318,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
             });
         }
         return channel.write(message).addListener(resetOnFailure);
+    }
+
+    /** For a reply that is kept back only because the caller is not reading. */
+    public final void answered() {
+        age.answered();
     }
 
     public final void closeWhenSent() {

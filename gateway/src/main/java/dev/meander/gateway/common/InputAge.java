@@ -40,6 +40,9 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     private long openNanos;
     private boolean ended;
 
+    /** Since then calls have been in progress and nothing has been answered, or the greatest value. */
+    private long unansweredNanos = Long.MAX_VALUE;
+
     InputAge(Polls polls) {
         this.polls = polls;
     }
@@ -84,9 +87,17 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
         ended = true;
     }
 
-    /** Whether the caller has closed, and was seen not to have done so at this time. */
-    boolean hasEndedAfter(long nanos) {
-        return ended && openNanos >= nanos;
+    void working() {
+        unansweredNanos = ended ? unansweredNanos : Math.min(unansweredNanos, polls.now());
+    }
+
+    void answered() {
+        unansweredNanos = ended ? unansweredNanos : Long.MAX_VALUE;
+    }
+
+    /** Whether the caller has closed, after it was seen to wait so long for the request read at that time, or for any reply. */
+    boolean hasEndedAfterWait(long readNanos, long waitNanos) {
+        return ended && openNanos - waitNanos >= Math.min(readNanos, unansweredNanos);
     }
 
     private void noteQuiet() {

@@ -16,6 +16,6 @@ record Request(long connection, long sentAfterNanos, long readNanos, long beganN
     /** One that closes its side without a wait, as {@code nc -N} does, still wants its replies. */
     @Override
     public boolean isAbandoned(boolean fenced) {
-        return input.hasEndedAfter(readNanos + PATIENCE_NANOS) || (!fenced && polls.hasPausedSince(sentAfterNanos));
+        return input.hasEndedAfterWait(readNanos, PATIENCE_NANOS) || (!fenced && polls.hasPausedSince(sentAfterNanos));
     }
 }

@@ -43,6 +43,7 @@ final class Outbox {
                 connection.advance();
             }));
         }
+        connection.answered();
         connection.hold(replies.size());
         gathered.add(replies.take());
     }

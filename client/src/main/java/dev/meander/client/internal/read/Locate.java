@@ -11,6 +11,7 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Peers;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Drop;
 import dev.meander.wire.Failure;
