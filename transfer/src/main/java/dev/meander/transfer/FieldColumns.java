@@ -7,7 +7,9 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,25 +22,33 @@ final class FieldColumns {
                     c -> c == '_' || (c < 128 && Character.isLetterOrDigit(c)))
             .precomputed();
 
+    /** A cell that is no number, though it reads as one: a telephone number, or a code such as 12E3. */
+    private static final Pattern CODE = Pattern.compile("\\+.*|\\d++[eE]\\d++");
+
+    /** As spreadsheets and R write them too, and as Python does. */
+    private static final Set<String> BOOLEANS = Set.of("true", "false", "TRUE", "FALSE", "True", "False");
+
     /** @param name empty to go by the column's */
-    record Wanted(String name, String column, boolean asText) {
+    record Wanted(String option, String name, String column, boolean asText) {
         String flag() {
             return asText ? "--text-column" : "--field-column";
         }
     }
 
     private final List<Wanted> wanted;
+    private final FieldTypes types;
 
     /** Each option is a column, or {@code NAME=COLUMN}. One that both lists have makes texts. */
-    FieldColumns(List<String> ofAnyType, List<String> ofTexts) {
+    FieldColumns(List<String> ofAnyType, List<String> ofTexts, Consumer<String> notes) {
+        types = new FieldTypes(notes);
         wanted = Stream.concat(ofAnyType.stream(), ofTexts.stream())
                 .distinct()
                 .map(option -> {
                     Matcher renamed = RENAMED.matcher(option);
                     boolean text = ofTexts.contains(option);
                     return renamed.matches()
-                            ? new Wanted(renamed.group(1), renamed.group(2), text)
-                            : new Wanted("", option, text);
+                            ? new Wanted(option, renamed.group(1), renamed.group(2), text)
+                            : new Wanted(option, "", option, text);
                 })
                 .toList();
     }
@@ -59,7 +69,7 @@ final class FieldColumns {
     }
 
     /** @param table null for JSON */
-    Map<String, Object> of(Columns columns, List<String> cells, @Nullable TableCells table) {
+    Map<String, Object> of(Columns columns, List<String> cells, @Nullable TableNumbers table) {
         JsonValue object = columns.value(Field.FIELDS, cells);
         boolean none = object == null || (object.isScalar() && object.text().isBlank());
         if (none && wanted.isEmpty()) {
@@ -86,11 +96,12 @@ final class FieldColumns {
                             + "; give one another name, as in "
                             + Overrides.option(field.flag(), "other=" + field.column));
                 }
-                if (table == null || !place.path().isEmpty()) {
-                    put(added, name, ofJson(name, value, field.asText));
-                } else if (!value.text().isEmpty()) {
-                    added.put(name, field.asText ? value.text() : table.field(place.column(), value.text()));
+                boolean typed = table == null || !place.path().isEmpty();
+                Object made = table == null || typed ? ofJson(name, value, field.asText) : ofCell(field, value.text(), table, place.column());
+                if (made != null && !field.asText) {
+                    types.see(field.option, made, typed);
                 }
+                put(added, name, made);
             }
         }
         fields.putAll(added);
@@ -120,5 +131,31 @@ final class FieldColumns {
             return FieldValues.number(value.text());
         }
         return value.isNull() ? null : value.isBoolean() ? (Object) Boolean.valueOf(value.text()) : value.text();
+    }
+
+    /** A cell stays a text, exactly as written, unless a number keeps all that it says. */
+    private @Nullable Object ofCell(Wanted field, String cell, TableNumbers table, int column) {
+        if (cell.isEmpty() || field.asText) {
+            return cell.isEmpty() ? null : cell;
+        }
+        String plain = table.plain(column, cell);
+        if (plain == null) {
+            String word = CharMatcher.whitespace().trimFrom(cell);
+            return BOOLEANS.contains(word) ? (Object) Boolean.valueOf(word) : cell;
+        }
+        Object value = exactOr(cell, plain);
+        if (value instanceof Number && TableNumbers.hadThousands(cell, plain)) {
+            types.seeThousands(field.option, cell, value);
+        }
+        return value;
+    }
+
+    private static Object exactOr(String cell, String plain) {
+        try {
+            Object value = CODE.matcher(plain).matches() ? cell : FieldValues.guess(plain);
+            return value instanceof Number && FieldValues.keepsAllDigits(plain) ? value : cell;
+        } catch (IllegalArgumentException tooManyDigits) {
+            return cell;
+        }
     }
 }

@@ -60,7 +60,7 @@ final class Rows {
     private final Consumer<Row> sink;
     private final Map<String, Set<Object>> notedByTopic = new HashMap<>();
     private @Nullable Columns lastColumns;
-    private @Nullable TableCells table;
+    private @Nullable TableNumbers table;
     private long heldBytes;
     private long reports;
     private long good;
@@ -69,7 +69,7 @@ final class Rows {
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
         overrides = options.overrides();
-        fieldColumns = new FieldColumns(options.fieldColumns(), overrides.textColumns());
+        fieldColumns = new FieldColumns(options.fieldColumns(), overrides.textColumns(), text -> note("types", text, () -> text));
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
@@ -109,9 +109,8 @@ final class Rows {
                 .filter(place -> place.path().isEmpty())
                 .map(Columns.Place::column)
                 .toList();
-        TableNumbers numbers = new TableNumbers(columns, separator, overrides.decimalMark(), used);
-        table = new TableCells(columns, numbers, text -> note("types", text, () -> text));
-        return numbers;
+        table = new TableNumbers(columns, separator, overrides.decimalMark(), used);
+        return table;
     }
 
     private void checkHeadings(Columns columns) {
@@ -328,7 +327,7 @@ final class Rows {
         Duration ttl = ttl(
                 seconds.isEmpty() || table == null || columns.hasPath(Field.TTL)
                         ? seconds
-                        : table.number(columns.indexOf(Field.TTL), seconds));
+                        : Objects.requireNonNullElse(table.plain(columns.indexOf(Field.TTL), seconds), seconds));
         noteGaps(line, columns, cells, position);
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);

@@ -69,6 +69,16 @@ class FieldColumnsTest {
         assertThat(fields("id,lat,lon,f\na,1,2\n", "--field-column=f")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"`12.5`", "`n/a`"})
+    void aNoteNamesAJsonTextAmongNumbersAndAnOptionMakesThemAllTexts(String text) {
+        String file = "{`id`:`a`,`lat`:1,`lon`:2,`f`:1.50}\n{`id`:`b`,`lat`:1,`lon`:2,`f`:" + text + "}";
+        String note = Reading.with("a", file, "--field-column=g=f").notes.getFirst();
+        assertThat(Reading.with("a", file, Reading.advised("--text-column", note)).rows)
+                .extracting(row -> row.fields().get("g"))
+                .containsExactly("1.50", text.replace("`", ""));
+    }
+
     @Test
     void jsonKeepsItsTypes() {
         assertThat(ofJson("`12345`")).isEqualTo("12345");
