@@ -3,7 +3,9 @@ package dev.meander.client;
 import static dev.meander.client.VirtualLoop.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -47,6 +49,30 @@ class ThrowOnThreadTest {
             assertThat(outcomes)
                     .allMatch(outcome -> outcome.saved() || outcome.error().code() == ErrorCode.OUTCOME_UNKNOWN);
         });
+    }
+
+    @Test
+    void callsThatAMissingClassHoldsUpAreToldOfItAndNotOfAnOverload() {
+        VirtualLoop loop = new FakeCluster(3, 1).loop;
+        loop.carriesOnAfterErrors = true;
+        Network broken = new Network() {
+            @Override
+            public Link connect(String address, Link.Handler handler) {
+                throw new ExceptionInInitializerError(new ClassNotFoundException("a.Library"));
+            }
+
+            @Override
+            public void listen(String address, Link.Handler handler) {
+                throw new UnsupportedOperationException();
+            }
+        };
+        AsyncClient client = AsyncClient.on(loop, broken, ClientOptions.of("n:1"), () -> false);
+        loop.runFor(10 * MS);
+
+        for (CompletableFuture<?> call : List.of(client.search(ALL), client.count(ALL), client.delete("a", "b"))) {
+            String outcome = loop.await(call.handle((result, error) -> String.valueOf(error)));
+            assertThat(outcome).contains("ClassNotFoundException: a.Library");
+        }
     }
 
     private static CompletableFuture<Integer> stream(AsyncClient client) {

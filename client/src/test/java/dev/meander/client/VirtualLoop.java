@@ -85,7 +85,7 @@ final class VirtualLoop implements Loop {
             now = Math.max(now, task.at);
             try {
                 task.body.run();
-            } catch (OutOfMemoryError e) {
+            } catch (OutOfMemoryError | LinkageError e) {
                 if (!carriesOnAfterErrors) {
                     throw e;
                 }

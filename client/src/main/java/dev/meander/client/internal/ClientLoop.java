@@ -1,5 +1,6 @@
 package dev.meander.client.internal;
 
+import com.google.common.base.Throwables;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
@@ -124,11 +125,16 @@ public final class ClientLoop {
     }
 
     private void failStartedCalls() {
-        String reason = "the client's thread met " + thrown;
+        String reason = "the client's thread met " + thrown + causeOf(thrown);
         session.abandon(reason);
         MeanderException error = Errors.onLoop(ErrorCode.UNAVAILABLE, reason);
         readIntake.recover(error);
         writeIntake.recover(error);
+    }
+
+    /** An {@code ExceptionInInitializerError} says nothing by itself. */
+    private static String causeOf(@Nullable Throwable failure) {
+        return failure == null || failure.getCause() == null ? "" : ", caused by " + Throwables.getRootCause(failure);
     }
 
     private void restart() {
