@@ -85,6 +85,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 | [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Large counts take turns, so a small search beside eight takes 0.8 ms, not 6 to 9. |
+| [A client beside any libraries](shaded-client.md) | The archive alone has it shaded, under its plain name. A Spring Boot application tests it. |
 | [Generated clients](generated-clients.md) | Why a field has no type in `openapi.json`: three schemas against four generated clients. |
 | [A query's latency](read-latency.md) | Reads spread over a client's threads and replies leave early: the median falls fourfold, for more CPU while cores are idle. |
 | [Many reads](many-reads.md) | Batches of reads, and pages of a layer. |
