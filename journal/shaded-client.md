@@ -17,6 +17,8 @@ SLF4J is left out and not moved: Netty then logs through the application's, or t
 
 **The false reason.** A throw on the loop fails the calls that have started, and makes a new session after 0.1 s. A missing class breaks each new session before the waiting calls get their turn, so they were refused for having waited.
 A refusal within a second of a throw now gives that throw and its root cause.
+The test of that never ended. Our first guess, from reading, was a write that waits for ever, since only reads were refused while the thread had no session. Writes that have waited half their timeout now fail too.
+The test still hung: a throw that passes two guards was given two restarts, so one that came with each session doubled them every 0.1 s. Only one is now pending.
 
 **A stale plugin.** The Kafka plugin's folder kept the jars of the last version beside the new ones, and a worker loaded both. Each build now empties it.
 

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The heap is full for a moment, at each point in turn at which a call uses its loop. */
 class ThrowOnThreadTest {
@@ -52,6 +53,7 @@ class ThrowOnThreadTest {
     }
 
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void callsThatAMissingClassHoldsUpAreToldOfItAndNotOfAnOverload() {
         VirtualLoop loop = new FakeCluster(3, 1).loop;
         loop.carriesOnAfterErrors = true;

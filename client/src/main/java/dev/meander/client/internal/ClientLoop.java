@@ -66,6 +66,9 @@ public final class ClientLoop {
     /** What has broken the session, if anything has. */
     private @Nullable Throwable thrown;
 
+    /** One throw may be reported twice. With a restart for each, one that comes with every session would double them without end. */
+    private boolean restarting;
+
     /** {@code onLoop} says whether the caller is on this loop. */
     public ClientLoop(Loop loop, Network network, BooleanSupplier onLoop, ClientOptions options, Usage usage) {
         this.loop = loop;
@@ -117,7 +120,10 @@ public final class ClientLoop {
         try {
             if (thrown != null) {
                 failStartedCalls();
-                lasting.schedule(RESTART_NANOS, this::restart);
+                if (!restarting) {
+                    lasting.schedule(RESTART_NANOS, this::restart);
+                    restarting = true;
+                }
             }
         } catch (OutOfMemoryError stillFull) {
             broke(stillFull);
@@ -138,6 +144,7 @@ public final class ClientLoop {
     }
 
     private void restart() {
+        restarting = false;
         if (thrown != null && !closed) {
             failStartedCalls();
             HeapReserve.fill();
