@@ -97,7 +97,9 @@ final class FieldColumns {
                             + Overrides.option(field.flag(), "other=" + field.column));
                 }
                 boolean typed = table == null || !place.path().isEmpty();
-                Object made = table == null || typed ? ofJson(name, value, field.asText) : ofCell(field, value.text(), table, place.column());
+                Object made = table == null || typed
+                        ? ofJson(name, value, field.asText)
+                        : ofCell(field, value.text(), table, place.column());
                 if (made != null && !field.asText) {
                     types.see(field.option, made, typed);
                 }

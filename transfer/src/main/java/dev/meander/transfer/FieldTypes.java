@@ -41,11 +41,15 @@ final class FieldTypes {
         Object first = firstValues.computeIfAbsent(option, _ -> value);
         if (value instanceof String text && LIKE_A_NUMBER.matcher(text).matches()) {
             notedTypes.add(option);
-            boolean withComma = !typed && text.contains(",") && NumberColumn.WITH_COMMA.matcher(text).matches();
+            boolean withComma = !typed
+                    && text.contains(",")
+                    && NumberColumn.WITH_COMMA.matcher(text).matches();
             note(
                     option,
                     Columns.quote(text) + " is read as a text, which no condition on a number matches; "
-                            + (withComma ? "if the table has decimal commas, give --decimal-mark \",\"" : keepTexts(option)));
+                            + (withComma
+                                    ? "if the table has decimal commas, give --decimal-mark \",\""
+                                    : keepTexts(option)));
         } else if (!typeOf(first).equals(typeOf(value))) {
             notedTypes.add(option);
             note(
@@ -63,7 +67,8 @@ final class FieldTypes {
         return "the " + typeOf(value) + " "
                 + switch (value) {
                     case String text -> Columns.quote(text);
-                    case Double number -> BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+                    case Double number ->
+                        BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
                     default -> value.toString();
                 };
     }

@@ -69,7 +69,8 @@ final class Rows {
     Rows(ReadOptions options, Report report, Consumer<Row> sink) {
         this.options = options;
         overrides = options.overrides();
-        fieldColumns = new FieldColumns(options.fieldColumns(), overrides.textColumns(), text -> note("types", text, () -> text));
+        fieldColumns = new FieldColumns(
+                options.fieldColumns(), overrides.textColumns(), text -> note("types", text, () -> text));
         this.report = report;
         this.sink = sink;
         chosen.putAll(options.columns());
