@@ -103,6 +103,10 @@ class RedisComparisonTest {
                 "GEOADD" + key + "1 2 m1 181 0 b",
                 "GEOADD" + key + "0 86 a",
                 "GEOADD" + key + "nan 0 a",
+                "GEOADD" + key + "inf -Infinity a",
+                search + "BYRADIUS -inf m",
+                search + "BYRADIUS 1e400 m",
+                search + "BYRADIUS infinite m",
                 "GEODIST" + key + "a b yards",
                 search + "BYRADIUS -1 m",
                 search + "BYRADIUS x m",
@@ -124,6 +128,9 @@ class RedisComparisonTest {
 
     private String size(int place, int dimensions) {
         String unit = pick("m", "km", "ft", "mi");
+        if (random.nextInt(40) == 0) {
+            return (pick("inf", "+INF", "Infinity", "0x1F", "0x1.8p9") + " ").repeat(dimensions) + unit;
+        }
         double scale = PLACES[place][2]
                 * Math.pow(10, random.nextDouble(1, 4.5))
                 / (unit.equals("m") || unit.equals("ft") ? 1 : 1000);

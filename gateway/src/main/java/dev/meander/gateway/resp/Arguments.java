@@ -114,11 +114,24 @@ final class Arguments {
     }
 
     double number(String complaint) {
-        double number = Text.decimal(text());
+        String text = text();
+        double number = Text.decimal(text);
+        number = Double.isNaN(number) ? otherNumber(text) : number;
         if (Double.isNaN(number)) {
             throw invalid(complaint);
         }
         return number;
+    }
+
+    /** Redis reads with C's {@code strtod}, which also takes infinity and hexadecimal. NaN for anything else. */
+    private static double otherNumber(String text) {
+        if (text.matches("(?i)[-+]?inf(inity)?")) {
+            return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+        } else if (text.matches("(?i)[-+]?0x(\\p{XDigit}++\\.?+\\p{XDigit}*+|\\.\\p{XDigit}++)(p[-+]?\\d++)?")) {
+            double number = Double.parseDouble(text.matches(".*[pP].*") ? text : text + "p0");
+            return Double.isFinite(number) ? number : Double.NaN;
+        }
+        return Double.NaN;
     }
 
     long integer() {
@@ -133,7 +146,8 @@ final class Arguments {
         double lon = number("value is not a valid float");
         double lat = number("value is not a valid float");
         if (Math.abs(lon) > 180 || Math.abs(lat) > Point.MAX_LAT) {
-            throw invalid(String.format(Locale.ROOT, "invalid longitude,latitude pair %f,%f", lon, lat));
+            throw invalid(String.format(Locale.ROOT, "invalid longitude,latitude pair %f,%f", lon, lat)
+                    .replace("Infinity", "inf"));
         }
         return new Point(lat, lon);
     }
