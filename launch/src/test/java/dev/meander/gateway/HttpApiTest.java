@@ -94,6 +94,19 @@ class HttpApiTest {
     }
 
     @Test
+    void namesThatClientsTakeOutOfAPathCanBeGivenInTheQuery() {
+        String item = "/v1/layers/-/items/-?layer=.&id=..";
+        http.send("PUT", item, "{'lat':1,'lon':2}").ok();
+        assertThat(rig.client.get(".", "..")).isPresent();
+        assertThat(http.get(item).ok().get("id").asString()).isEqualTo("..");
+        assertThat(http.get("/v1/layers/-/items?layer=.").ids()).containsExactly("..");
+        assertThat(http.get("/v1/layers/-/items/-?layer=.").status()).isEqualTo(404);
+        http.get("/v1/layers/-/items/other?layer=.&id=..").isInvalid("unknown parameter");
+        http.send("DELETE", "/v1/layers/-?layer=.", "").ok();
+        assertThat(rig.client.get(".", "..")).isEmpty();
+    }
+
+    @Test
     void namesAndValuesComeBackAsGiven() {
         String layer = "a/b +%?";
         for (String id : List.of("x/y", "1+1", "1 1", "%2F", "?#&=", "\"\\\n", "😀", "é".repeat(256))) {

@@ -44,7 +44,7 @@ record Route(
         if (allowed.isEmpty()) {
             throw new MeanderException(
                     ErrorCode.NOT_FOUND,
-                    "no such path; /openapi.json lists them, and a slash inside a layer or id is written %2F");
+                    "no such path; /openapi.json lists them, and a slash inside a layer or id is written %2F. For the names . and .., which many clients take out of a path, write - and give ?id= or ?layer=");
         }
         throw new Refusal(
                 HttpResponseStatus.METHOD_NOT_ALLOWED,

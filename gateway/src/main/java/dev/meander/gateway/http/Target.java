@@ -55,6 +55,20 @@ final class Target {
                 }
             }
         }
+        if (segments.size() > 2
+                && (segments.get(1).equals("layers") || segments.get(1).equals("tiles"))) {
+            takeFromQuery(2, "layer");
+            if (segments.size() == 5) {
+                takeFromQuery(4, "id");
+            }
+        }
+    }
+
+    /** Most HTTP libraries take the segments {@code .} and {@code ..} out of a path, however they are encoded. */
+    private void takeFromQuery(int segment, String name) {
+        if (segments.get(segment).equals("-") && parameters.containsKey(name)) {
+            segments.set(segment, required(name));
+        }
     }
 
     /** The host and port of an absolute target, as a proxy sends it. */
