@@ -65,6 +65,15 @@ class UsersTextTest {
         assertThat(run.err()).contains("\\x1b[2J").doesNotContain("\033", "\007", "\nImported");
     }
 
+    /** It shows something only where the system has its German texts, as in Debian's {@code libc-l10n}. */
+    @Test
+    void theSystemsErrorsComeUntranslated() throws IOException, InterruptedException {
+        Files.writeString(dir.resolve("a.csv"), "id,lat,lon\na,1,2\n");
+        assertThat(Launcher.run(dir, "LANGUAGE=de LC_ALL=C.UTF-8 ./meander import a.csv/b.csv --print")
+                        .err())
+                .contains("Not a directory");
+    }
+
     /** The layer is in the notation of the shell's printf. */
     private Run importInto(String layer, String locale) throws IOException, InterruptedException {
         Files.writeString(dir.resolve("a.csv"), "id,lat,lon\na,1,2\n");
