@@ -4,6 +4,7 @@
 # A cluster is founded only while this exists. Delete it once the cluster serves, so that empty volumes never found another:
 #   kubectl create configmap meander-init --from-literal=init=--init
 # Each server gets a machine of its own, and that machine's zone, which Kubernetes 1.35 and later copy to the pod.
+# The storage class must have volumeBindingMode: WaitForFirstConsumer. Otherwise volumes are made before the zones are chosen.
 # Keep all servers in this one StatefulSet. Several would roll at the same time, and stop two replicas of a range.
 apiVersion: v1
 kind: Service
@@ -37,6 +38,7 @@ spec:
       securityContext: {fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch}
       topologySpreadConstraints:
         # The first three wait for a zone each, since a volume stays where it is made. Take this out to run in fewer zones.
+        # Take it out as well if two of their volumes are in one zone already, or one of those pods stays Pending.
         # Counting all servers would leave those that restart unplaced while a zone is down.
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
