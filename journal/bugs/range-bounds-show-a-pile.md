@@ -15,4 +15,7 @@
 | Let grants in only through gateways, without the status | Java clients of 0.5.0 that have a grant would stop working. |
 | Give each layer ranges of its own | It would work, but changes every stored key, and a search of several layers would ask that many times the servers. |
 
-**Test.** `HiddenLayerScenarioTest.norAtAPileOfHiddenItems`, which is expected to fail.
+**Less through gateways, in 0.7.0.** A gateway gives a grant no ranges in the status, no servers' loads and no `explain`. Without the last, the 60 searches above show nothing.
+Two ways are left, both from reading. A feed's cursor names its range and next key during a snapshot. Sealing it would take a key that all gateways share and that outlasts a change of credentials, and would tie it to gateways. And unsorted answers come range by range.
+
+**Test.** `GrantsTest.aGatewayTellsAGrantNothingOfRanges`, and `HiddenLayerScenarioTest.norAtAPileOfHiddenItems`, which is expected to fail.

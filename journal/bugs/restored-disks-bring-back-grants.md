@@ -12,4 +12,13 @@ The operator is also told by `revoke`, by `status` during a barrier, and by the 
 
 **What was rejected.** Ending all grants whenever all servers restart in a barrier would lock applications out after a loss of power. A gateway that revokes again by itself would mend only the cases in which it is not restarted too.
 
-**Test.** `RevocationScenarioTest.itOutlastsARestoreOfAllDisks`, which is expected to fail.
+**A bound, in 0.7.0.** A grant may have an end, which `credentials renew` moves. The control range's leader moves ended grants to a list of their own, so gateways of 0.6.0 enforce that too, and no call reads a clock.
+
+| Option | Verdict |
+|---|---|
+| An end for every grant | A token would lapse for each operator who had set up no renewal. |
+| The cluster or the bearer renews | After a restore either would renew the revoked grant too. Only the operator's own list is outside the disks, so `renew` takes a name, and has no word for all. |
+| Suspend all grants after a long stop | It locks applications out after an outage, and does nothing for a recent snapshot. |
+| Delete a grant at its end | One leader with a fast clock would cost every application its token. Now a renewal undoes that. |
+
+**Test.** `RevocationScenarioTest.restoredDisksBringAGrantBackOnlyUntilItsEnd`, and `RevocationScenarioTest.itOutlastsARestoreOfAllDisks`, which is expected to fail.

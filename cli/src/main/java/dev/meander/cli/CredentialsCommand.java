@@ -13,7 +13,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "credentials",
         description = "Make the certificates and tokens of a cluster beyond loopback.",
-        subcommands = {GrantCommands.Grant.class, GrantCommands.Revoke.class, GrantCommands.Listing.class})
+        subcommands = {
+            GrantCommands.Grant.class,
+            GrantCommands.Renew.class,
+            GrantCommands.Revoke.class,
+            GrantCommands.Listing.class
+        })
 final class CredentialsCommand extends Subcommand {
     @Parameters(paramLabel = "DIR", arity = "0..1", description = "A new folder to hold them.")
     private @Nullable Path given;

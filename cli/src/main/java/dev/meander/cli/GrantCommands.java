@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import dev.meander.client.Grants;
@@ -10,8 +12,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +48,12 @@ final class GrantCommands {
         private List<String> allowed = List.of();
 
         @Option(
+                names = "--days",
+                paramLabel = "N",
+                description = "End it after so many days, unless it is renewed. Default: no end.")
+        private double days;
+
+        @Option(
                 names = "--out",
                 paramLabel = "DIR",
                 description = "The new folder. Default: NAME, beside the admin folder.")
@@ -61,7 +73,7 @@ final class GrantCommands {
             try (MeanderClient client = cluster.connect()) {
                 Grants grants = new Grants(client);
                 String token = grants.grant(
-                        name, Stream.concat(layers.stream(), whole.stream()).toList(), rights);
+                        name, Stream.concat(layers.stream(), whole.stream()).toList(), rights, term(days));
                 try {
                     Credentials.createClient(folder, admin, token);
                 } catch (IOException e) {
@@ -82,6 +94,45 @@ final class GrantCommands {
                 throw new IllegalArgumentException("--allow takes read, write and drop, not '" + word + "'");
             }
             return AccessGrant.Right.valueOf(Ascii.toUpperCase(word));
+        }
+    }
+
+    private static Duration term(double days) {
+        checkArgument(days >= 0, "--days must be 0 or more");
+        return Duration.ofSeconds((long)
+                Math.ceil(Math.min(days, Integer.MAX_VALUE) * Duration.ofDays(1).toSeconds()));
+    }
+
+    /** Null if it has none. */
+    private static @Nullable String end(AccessGrant grant) {
+        return grant.getEndsS() == 0
+                ? null
+                : Instant.ofEpochSecond(grant.getEndsS()).toString();
+    }
+
+    /** It takes names, and no word for all: after a restore of disks, all would take in the revoked ones. */
+    @Command(name = "renew", description = "Start a grant's time anew, with the same token.")
+    static final class Renew extends ClientCommand {
+        @Parameters(paramLabel = "NAME", description = "The grant's.")
+        private String name = "";
+
+        @Option(
+                names = "--days",
+                paramLabel = "N",
+                description = "From now on; 0 for no end. Default: as many as before.")
+        private @Nullable Double days;
+
+        @Override
+        public Integer call() {
+            try (MeanderClient client = cluster.connect()) {
+                AccessGrant grant = new Grants(client).renew(name, days == null ? null : term(days));
+                if (json) {
+                    terminal().printJson(Listing.fields(grant));
+                } else {
+                    terminal().print(name + (end(grant) == null ? " has no end." : " ends at " + end(grant) + "."));
+                }
+            }
+            return Exit.OK;
         }
     }
 
@@ -125,15 +176,18 @@ final class GrantCommands {
                 } else {
                     grants.forEach(grant -> terminal()
                             .print(grant.getName() + "\t" + String.join(",", rights(grant)) + "\t"
-                                    + Terminal.visible(String.join(",", grant.getLayersList()))));
+                                    + Terminal.visible(String.join(",", grant.getLayersList()))
+                                    + (end(grant) == null ? "" : "\tuntil " + end(grant))));
                 }
             }
             return Exit.OK;
         }
 
         private static Map<String, Object> fields(AccessGrant grant) {
-            return ImmutableMap.of(
-                    "name", grant.getName(), "allow", rights(grant), "layers", List.copyOf(grant.getLayersList()));
+            Map<String, Object> fields = new LinkedHashMap<>(ImmutableMap.of(
+                    "name", grant.getName(), "allow", rights(grant), "layers", List.copyOf(grant.getLayersList())));
+            Optional.ofNullable(end(grant)).ifPresent(end -> fields.put("until", end));
+            return fields;
         }
 
         private static List<String> rights(AccessGrant grant) {

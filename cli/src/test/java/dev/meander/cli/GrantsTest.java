@@ -266,6 +266,40 @@ class GrantsTest {
         assertThat(http("kept", "GET /v1/layers")).startsWith("200");
     }
 
+    @Test
+    void aGatewayTellsAGrantNothingOfRanges() throws Exception {
+        grant("mopeds", "read");
+        Thread.sleep(4 * AccessGrants.GATEWAY_RENEWAL.toMillis());
+        String near = "GET /v1/near?layer=mopeds&explain=true&" + CIRCLE;
+        String reads = """
+                POST /v1/reads {"reads":[{"op":"near","layer":"mopeds","lat":1,"lon":2,"radius_m":9,"explain":true}]}""";
+        for (String call : List.of("GET /v1/status", near, reads)) {
+            assertThat(http("read", call)).contains("\"start\"");
+            assertThat(http("mopeds", call)).startsWith("200").doesNotContain("\"start\"", "explain", "\"leader\"");
+        }
+        assertThat(http("mopeds", "GET /v1/status"))
+                .contains("\"n0\"")
+                .doesNotContainPattern("\"(items|bytes)\":[1-9]");
+    }
+
+    @Test
+    void aGrantEndsWithNoticeAndWorksAgainOnceRenewed() throws Exception {
+        as("admin", "credentials", "grant", "ferries", "--layers=ferries", "--allow=read", "--days=0.0001")
+                .ok();
+        assertThat(as("admin", "credentials", "grants").ok().out()).contains("ferries\tuntil 2");
+        while (!http("ferries", "GET /v1/layers").startsWith("401")) {
+            Thread.sleep(200);
+        }
+        assertThat(http("read", "GET /v1/status")).contains("Grants that have ended");
+
+        as("admin", "credentials", "renew", "ferries", "--days=30").ok();
+
+        assertThat(http("ferries", "GET /v1/layers")).startsWith("200");
+        as("ferries", "layers").ok();
+        assertThat(http("read", "GET /v1/status")).doesNotContain("Grants that have ended");
+        as("write", "credentials", "renew", "ferries").exits(Exit.UNAUTHORIZED, "admin");
+    }
+
     /** The one server that is left could not tell that the grant had been revoked. */
     @Test
     void aGatewayWithAMinorityGivesItsStatusToNoGrant() throws Exception {

@@ -10,11 +10,14 @@ import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and revokes tokens that are good only for some layers. Its calls block, and need admin credentials. */
 public final class Grants {
@@ -29,16 +32,22 @@ public final class Grants {
         this.client = client;
     }
 
+    /** With those that have ended. */
     public List<AccessGrant> list() {
-        return read().getTable().getGrantsList();
+        return AccessGrants.all(read().getTable());
     }
 
     /** Gives the new token, which nobody else has, once every server that is up knows it. A name that is taken is a {@code CONFLICT}. */
     public String grant(String name, Collection<String> layers, Collection<AccessGrant.Right> rights) {
+        return grant(name, layers, rights, Duration.ZERO);
+    }
+
+    /** Likewise, for a grant that ends after this time unless it is {@linkplain #renew renewed}. Zero is for no end. */
+    public String grant(String name, Collection<String> layers, Collection<AccessGrant.Right> rights, Duration term) {
         byte[] secret = new byte[32];
         RANDOM.nextBytes(secret);
         String token = AccessGrants.TOKEN_PREFIX + HexFormat.of().formatHex(secret);
-        AccessGrant grant = AccessGrant.newBuilder()
+        AccessGrant grant = validFor(AccessGrant.newBuilder(), term)
                 .setName(name)
                 .setDigest(ByteString.copyFrom(AccessGrants.digest(token)))
                 .addAllLayers(new TreeSet<>(layers))
@@ -48,11 +57,28 @@ public final class Grants {
         while (find(table, name).isEmpty()) {
             table = replace(table, table.toBuilder().addGrants(grant));
         }
-        if (!table.getGrantsList().contains(grant)) {
+        if (withTokenOf(grant, table).isEmpty()) {
             throw new MeanderException(ErrorCode.CONFLICT, "there is a grant named " + name + "; revoke it first");
         }
         awaitServers();
         return token;
+    }
+
+    /**
+     * Starts a grant's time anew, also if it has ended. Its token stays the same.
+     *
+     * @param term null for the one that it has; zero for no end
+     */
+    public AccessGrant renew(String name, @Nullable Duration term) {
+        AccessTable table = read().getTable();
+        AccessGrant old = require(table, name);
+        AccessGrant renewed = validFor(old.toBuilder(), term == null ? Duration.ofSeconds(old.getTermS()) : term)
+                .build();
+        while (!withTokenOf(old, table).orElseThrow(() -> notFound(name)).equals(renewed)) {
+            table = replace(table, without(old, table).addGrants(renewed));
+        }
+        awaitServers();
+        return renewed;
     }
 
     /**
@@ -62,11 +88,9 @@ public final class Grants {
      */
     public List<String> revoke(String name) {
         AccessTable table = read().getTable();
-        AccessGrant grant = find(table, name)
-                .orElseThrow(() -> new MeanderException(ErrorCode.NOT_FOUND, "no grant is named " + name));
-        while (table.getGrantsList().contains(grant)) {
-            table = replace(
-                    table, table.toBuilder().removeGrants(table.getGrantsList().indexOf(grant)));
+        AccessGrant grant = require(table, name);
+        while (withTokenOf(grant, table).isPresent()) {
+            table = replace(table, without(grant, table));
         }
         AccessReply reply = awaitServers();
         if (reply.getOthersMayServe()) {
@@ -80,9 +104,39 @@ public final class Grants {
     }
 
     private static Optional<AccessGrant> find(AccessTable table, String name) {
-        return table.getGrantsList().stream()
+        return AccessGrants.all(table).stream()
                 .filter(grant -> grant.getName().equals(name))
                 .findAny();
+    }
+
+    private static AccessGrant require(AccessTable table, String name) {
+        return find(table, name).orElseThrow(() -> notFound(name));
+    }
+
+    private static MeanderException notFound(String name) {
+        return new MeanderException(ErrorCode.NOT_FOUND, "no grant is named " + name);
+    }
+
+    /** The same grant, which may have ended or been renewed meanwhile. */
+    private static Optional<AccessGrant> withTokenOf(AccessGrant grant, AccessTable table) {
+        return find(table, grant.getName()).filter(found -> found.getDigest().equals(grant.getDigest()));
+    }
+
+    private static AccessTable.Builder without(AccessGrant grant, AccessTable table) {
+        Predicate<AccessGrant> other = each -> !each.getDigest().equals(grant.getDigest());
+        return table.toBuilder()
+                .clearGrants()
+                .addAllGrants(table.getGrantsList().stream().filter(other).toList())
+                .clearEnded()
+                .addAllEnded(table.getEndedList().stream().filter(other).toList());
+    }
+
+    private static AccessGrant.Builder validFor(AccessGrant.Builder grant, Duration term) {
+        if (!term.isZero() && term.toSeconds() < 1) {
+            throw new MeanderException(ErrorCode.INVALID, "a grant is valid for at least a second");
+        }
+        return grant.setTermS(term.toSeconds())
+                .setEndsS(term.isZero() ? 0 : Instant.now().plus(term).getEpochSecond());
     }
 
     /** Gives the table afterwards, which is another's if that came first. */

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.meander.wire.AccessGrant;
@@ -41,6 +43,7 @@ public final class AccessGrants {
     /** For how long the control range may be silent before other servers are asked, and how often they then are. */
     public static final Duration COMPARISON = Duration.ofSeconds(2);
 
+    private static final Duration MAX_TERM = Duration.ofDays(3650);
     private static final int MAX_GRANTS = 1000;
     private static final int MAX_TABLE_BYTES = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
@@ -67,19 +70,31 @@ public final class AccessGrants {
     /** Throws {@link IllegalArgumentException} unless a cluster may have this table. */
     public static void check(AccessTable table) {
         checkArgument(
-                table.getGrantsCount() <= MAX_GRANTS && table.getSerializedSize() <= MAX_TABLE_BYTES,
+                table.getGrantsCount() + table.getEndedCount() <= MAX_GRANTS
+                        && table.getSerializedSize() <= MAX_TABLE_BYTES,
                 "a cluster can have %s grants, of %s KiB in all",
                 MAX_GRANTS,
                 MAX_TABLE_BYTES >> 10);
         checkArgument(table.getId() != 0 && table.getId() != table.getReplaces(), "a changed table needs a new id");
         Set<Object> seen = new HashSet<>();
-        for (AccessGrant grant : table.getGrantsList()) {
+        for (AccessGrant grant : all(table)) {
             check(grant);
             checkArgument(seen.add(grant.getName()) && seen.add(grant.getDigest()), "two grants share a name or token");
         }
     }
 
+    /** With those that have ended. */
+    public static List<AccessGrant> all(AccessTable table) {
+        return ImmutableList.copyOf(Iterables.concat(table.getGrantsList(), table.getEndedList()));
+    }
+
     private static void check(AccessGrant grant) {
+        checkArgument(
+                grant.getTermS() >= 0
+                        && grant.getTermS() <= MAX_TERM.toSeconds()
+                        && (grant.getEndsS() > 0) == (grant.getTermS() > 0),
+                "a grant is valid for up to %s days, or has no end",
+                MAX_TERM.toDays());
         checkArgument(
                 NAME.matcher(grant.getName()).matches(),
                 "a grant's name is up to 64 letters, digits, '_', '.' and '-', and begins with a letter or digit");

@@ -113,6 +113,8 @@ public record Principal(
         if (isUnknown()) {
             return AccessGrants.NOT_LOADED;
         }
-        return isRevoked() ? "the token has been revoked" : "the credentials \"" + name + "\" may not " + what;
+        return isRevoked()
+                ? "the token has been revoked, or has ended"
+                : "the credentials \"" + name + "\" may not " + what;
     }
 }

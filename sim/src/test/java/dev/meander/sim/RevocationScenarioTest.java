@@ -163,6 +163,29 @@ class RevocationScenarioTest {
                 () -> assertThat(copy.bearerOf("token")).as("the revoked grant").isNull());
     }
 
+    @Test
+    void restoredDisksBringAGrantBackOnlyUntilItsEnd() {
+        AccessTable.Builder table = copy.table().toBuilder().setId(3).setReplaces(1);
+        table.getGrantsBuilder(0).setTermS(60).setEndsS(stage.client.loop.wallMicros() / 1_000_000 + 60);
+        ask(AccessRequest.newBuilder().setReplacement(table));
+        renew();
+        assertThat(copy.bearerOf("token")).isNotNull();
+        List<Machine> machines = stage.cluster.machines;
+        Map<Machine, DiskImage> disks = Maps.toMap(machines, machine -> machine.drive.image.copy());
+        ask(AccessRequest.newBuilder()
+                .setReplacement(AccessTable.newBuilder().setId(4).setReplaces(3)));
+        machines.forEach(machine -> machine.stop(true));
+        stage.world.runFor(120 * SECONDS);
+
+        disks.forEach(Machine::restore);
+        machines.forEach(Machine::start);
+        stage.world.runFor(20 * SECONDS);
+        renew();
+
+        assertThat(copy.table().getEndedList()).extracting(AccessGrant::getName).containsExactly("fleet");
+        assertThat(copy.bearerOf("token")).isNull();
+    }
+
     private List<Computer> control() {
         return stage.cluster.holders(stage.cluster.rangeOf(Key.CONTROL)).stream()
                 .map(machine -> machine.computer)

@@ -1,5 +1,6 @@
 package dev.meander.server.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
 import static java.util.Objects.requireNonNull;
@@ -7,10 +8,13 @@ import static java.util.Objects.requireNonNull;
 import dev.meander.geo.Key;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.ClusterQuorum;
+import dev.meander.wire.AccessGrant;
 import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
+import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.Failure;
@@ -18,20 +22,25 @@ import dev.meander.wire.Message;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Gives out and replaces the table of grants, on the control range's leader. */
 final class AccessKeeper {
     private static final int CHANGE_BITS = 24;
+    private static final int NOTICE_SHARE = 3;
 
     private final Host host;
     private final Roster roster;
 
     /** By node: the id of the table that it enforces. One that has none admits no grant. */
     private final Map<Long, Long> reported = new HashMap<>();
+
+    private boolean ending;
 
     AccessKeeper(Host host, Roster roster) {
         this.host = host;
@@ -42,6 +51,45 @@ final class AccessKeeper {
         reported.compute(report.getServer().getId(), (_, _) -> report.hasAccessId() ? report.getAccessId() : null);
     }
 
+    /**
+     * Ends the grants whose time has passed, as a revocation would. It goes by the wall clock: the cluster's own time stands
+     * still while no server runs, and so would give restored disks their grants back for all that those had left.
+     */
+    void tick() {
+        AccessTable table = host.accessTable();
+        long now = seconds(host);
+        Predicate<AccessGrant> over = grant -> grant.getEndsS() != 0 && grant.getEndsS() <= now;
+        if (!ending && table.getGrantsList().stream().anyMatch(over)) {
+            AccessTable.Builder next = table.toBuilder()
+                    .setId(host.loop().random().nextLong() | 1)
+                    .setReplaces(table.getId())
+                    .setRevision(revision(1))
+                    .clearGrants();
+            for (AccessGrant grant : table.getGrantsList()) {
+                var _ = over.test(grant) ? next.addEnded(grant) : next.addGrants(grant);
+            }
+            ending = true;
+            host.propose(Command.newBuilder().setAccess(next), _ -> ending = false);
+        }
+    }
+
+    /** It names no grant, since grants can read the status. */
+    static List<Problem> notices(Host host) {
+        long now = seconds(host);
+        long due = AccessGrants.all(host.accessTable()).stream()
+                .filter(grant -> grant.getEndsS() != 0 && grant.getEndsS() - now <= grant.getTermS() / NOTICE_SHARE)
+                .count();
+        return due == 0
+                ? List.of()
+                : List.of(Problems.problem(
+                        "Grants that have ended, or are in the last third of their time: " + due + ".",
+                        "`meander credentials grants` shows which. Renew or revoke them."));
+    }
+
+    private static long seconds(Host host) {
+        return host.loop().wallMicros() / 1_000_000;
+    }
+
     void answer(AccessRequest request, Consumer<Message> reply) {
         Consumer<Boolean> give = leading -> reply.accept(
                 leading
@@ -50,6 +98,11 @@ final class AccessKeeper {
         if (request.hasReplacement()) {
             try {
                 AccessGrants.check(request.getReplacement());
+                checkArgument(
+                        host.version().current() >= Protocol.SINCE_0_7
+                                || AccessGrants.all(request.getReplacement()).stream()
+                                        .allMatch(grant -> grant.getEndsS() == 0),
+                        "a grant can have an end only after `meander upgrade`");
             } catch (IllegalArgumentException e) {
                 reply.accept(failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
                 return;

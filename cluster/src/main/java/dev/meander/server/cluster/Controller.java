@@ -75,6 +75,7 @@ final class Controller {
     void tick() {
         roster.refresh();
         writable.tick();
+        access.tick();
         planning.tick();
     }
 

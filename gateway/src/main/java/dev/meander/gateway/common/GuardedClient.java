@@ -183,15 +183,28 @@ public final class GuardedClient {
     }
 
     public CompletableFuture<ClusterStatus> status(boolean withRanges) {
-        StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges);
+        StatusRequest.Builder request = StatusRequest.newBuilder().setWithoutRanges(!withRanges || !seesRanges());
         return client.control(ControlRequest.newBuilder().setStatus(request).build())
                 .thenApply(reply -> {
                     ClusterStatus status = reply.getStatus();
                     if (!status.getCurrent() && caller().access() == Access.GRANT) {
                         throw new MeanderException(ErrorCode.UNAVAILABLE, AccessGrants.NO_STATUS, false);
                     }
-                    return status;
+                    return seesRanges() ? status : withoutLoads(status);
                 });
+    }
+
+    /** The bounds of ranges follow all layers. A few searches find one, if their caller is told which ranges they asked. */
+    public boolean seesRanges() {
+        return caller().access() != Access.GRANT;
+    }
+
+    /** Which server's count rises with a write would show a bound too. */
+    private static ClusterStatus withoutLoads(ClusterStatus status) {
+        ClusterStatus.Builder bare = status.toBuilder().clearRanges();
+        bare.getNodesBuilderList()
+                .forEach(node -> node.clearItems().clearBytes().clearWork());
+        return bare.build();
     }
 
     private @Nullable String whyNot(Write write) {

@@ -100,8 +100,9 @@ final class ManyReads {
                     String layer = target.has("layer") ? target.required("layer") : Item.DEFAULT_LAYER;
                     gets.add(new Get(ItemCalls.Asked.of(layer, target.required("id"), target), result));
                 }
-                case "near" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.circle(target)), result);
-                case "box" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.edges(target)), result);
+                case "near" ->
+                    planSearch(SearchCalls.asked(allowed(target), SearchCalls.circle(target), client), result);
+                case "box" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.edges(target), client), result);
                 case "count" -> {
                     Search search = SearchCalls.matching(allowed(target), SearchCalls.boxOrCircle(target));
                     target.refuseOthers();

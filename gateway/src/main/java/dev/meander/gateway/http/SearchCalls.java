@@ -5,6 +5,7 @@ import static dev.meander.gateway.common.Errors.invalid;
 import com.google.common.primitives.Longs;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
+import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
@@ -71,14 +72,14 @@ final class SearchCalls {
     }
 
     private static void answer(Exchange exchange, Search area) {
-        Asked asked = asked(exchange.target(), area);
+        Asked asked = asked(exchange.target(), area, exchange.client());
         AnswerStream.send(exchange, asked.search, asked.style, asked.explain);
     }
 
     /** A search, and how its answer is to be shown. */
     record Asked(Search search, ItemsJson.Style style, boolean explain) {}
 
-    static Asked asked(Target target, Search area) {
+    static Asked asked(Target target, Search area, GuardedClient client) {
         Search search = matching(target, area);
         String limit = target.optional("limit");
         search = limit == null ? search : search.nearest(limit(limit));
@@ -89,7 +90,7 @@ final class SearchCalls {
         }
         ItemsJson.Style style =
                 new ItemsJson.Style(wantsGeoJson(target), target.flag("values", true), target.flag("versions", false));
-        boolean explain = target.flag("explain", false);
+        boolean explain = target.flag("explain", false) && client.seesRanges();
         target.refuseOthers();
         return new Asked(style.values() ? search : search.withoutValues(), style, explain);
     }

@@ -42,7 +42,7 @@ export function enableSearch(map) {
   }
 
   function show({items, count, explain}, radius, millis) {
-    covering.addTo(map).show(explain.covering.map(({start, end}) => (
+    covering.addTo(map).show((explain?.covering ?? []).map(({start, end}) => (
       {from: positionOfKey(start), to: positionOfKey(end), fill: [255, 255, 255, 36], edge: [255, 255, 255, 130]})));
     dots = items.map(item => {
       const tip = element('span', '', `${item.layer}/${item.id} `);
@@ -52,7 +52,8 @@ export function enableSearch(map) {
     followView();
     const found = count === Number($('limit').value) ? `Nearest ${count}` : plural(count, 'item');
     $('summary').textContent = `${found} within ${metres(radius)} at ${timeOfDay()}, in ${millis.toFixed(0)} ms`;
-    $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
+    // A grant is not told.
+    if (explain) $('asked').replaceChildren(`${plural(explain.ranges.length, 'range')}, ${plural(explain.servers.length, 'server')} asked`,
       ...explain.servers.map(serverLabel));
     $('results').replaceChildren(...items.map((item, at) => {
       const value = element('span', 'value dim');
