@@ -18,6 +18,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The Redis side of a real gateway, around a client of the simulator. */
 final class RedisGateway {
@@ -63,14 +64,26 @@ final class RedisGateway {
             return replies(commands.length);
         }
 
+        /** For replies of any number of lines. A PING marks their end, and is left out. */
+        List<String> callAndPing(String... commands) {
+            send(commands);
+            send("PING");
+            List<String> lines = repliesUntil(text -> text.endsWith("+PONG\r\n"));
+            return lines.subList(0, lines.size() - 1);
+        }
+
         List<String> replies(int lines) {
+            return repliesUntil(text -> text.lines().count() == lines);
+        }
+
+        private List<String> repliesUntil(Predicate<String> complete) {
             StringBuilder replies = new StringBuilder();
             stage.cluster.await("the replies", 120, () -> {
                 channel.runPendingTasks();
                 for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
                     replies.append(bytes.toString(UTF_8));
                 }
-                return replies.toString().lines().count() == lines;
+                return complete.test(replies.toString());
             });
             return replies.toString().lines().toList();
         }

@@ -162,7 +162,7 @@ class WriteFenceScenarioTest {
         stage.cluster.network.lag(slow.computer, 20 * MILLIS);
         long began = stage.world.now();
         String[] commands = IntStream.range(0, 2000)
-                .mapToObj(i -> i % 2 == 0 ? "GEOADD bikes 1 1 b" + i % 7 : "ZCARD lockers")
+                .mapToObj(i -> i % 2 == 0 ? "GEOADD bikes 1 1 b" + i % 7 : "ZCARD bikes")
                 .toArray(String[]::new);
 
         assertThat(caller.call(commands)).allMatch(reply -> reply.startsWith(":"));

@@ -56,6 +56,12 @@ final class Arguments {
         return key;
     }
 
+    /** The key of a command that touches items and is yet to be read, or {@link RunningKeys#ANY} if it may have several. */
+    String soleKey() {
+        boolean several = remaining() > 1 && (name.equals("exists") || name.equals("del"));
+        return several ? RunningKeys.ANY : new String(parts.get(1), UTF_8);
+    }
+
     /** Null until one has been read. */
     @Nullable
     String firstKey() {

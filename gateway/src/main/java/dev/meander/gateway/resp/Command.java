@@ -24,6 +24,9 @@ record Command(
         GREETING,
         /** Touches only the connection. */
         LOCAL,
+        /** Reads the members that it names. */
+        LOOKUP,
+        /** Reads any member of its keys. */
         READ,
         WRITE
     }
@@ -41,12 +44,12 @@ record Command(
             Map.entry("georadius_ro", new Command(Kind.READ, 5, ANY, SEARCH, GeoSearch::run)),
             Map.entry("georadiusbymember", new Command(Kind.READ, 4, ANY, SEARCH, GeoSearch::run)),
             Map.entry("georadiusbymember_ro", new Command(Kind.READ, 4, ANY, SEARCH, GeoSearch::run)),
-            Map.entry("geopos", new Command(Kind.READ, 1, ANY, 0, ReadCommands::geopos)),
-            Map.entry("geohash", new Command(Kind.READ, 1, ANY, 0, ReadCommands::geohash)),
-            Map.entry("geodist", new Command(Kind.READ, 3, ANY, 0, ReadCommands::geodist)),
+            Map.entry("geopos", new Command(Kind.LOOKUP, 1, ANY, 0, ReadCommands::geopos)),
+            Map.entry("geohash", new Command(Kind.LOOKUP, 1, ANY, 0, ReadCommands::geohash)),
+            Map.entry("geodist", new Command(Kind.LOOKUP, 3, ANY, 0, ReadCommands::geodist)),
             Map.entry("zcard", new Command(Kind.READ, 1, 1, SEARCH, ReadCommands::zcard)),
             Map.entry("zscan", new Command(Kind.READ, 2, ANY, SEARCH, Zscan::run)),
-            Map.entry("zscore", new Command(Kind.READ, 2, 2, 0, ReadCommands::zscore)),
+            Map.entry("zscore", new Command(Kind.LOOKUP, 2, 2, 0, ReadCommands::zscore)),
             Map.entry("exists", new Command(Kind.READ, 1, ANY, SEARCH, ReadCommands::exists)),
             Map.entry("type", new Command(Kind.READ, 1, 1, SEARCH, ReadCommands::type)),
             local("hello", Kind.GREETING, 0, ANY, SessionCommands::hello),

@@ -28,7 +28,7 @@ final class ReadCommands {
             throw Arguments.syntaxError();
         }
         double unit = arguments.remaining() == 1 ? arguments.unit() : 1;
-        return Waves.map(connection, members, member -> locate(connection, layer, member))
+        return Waves.map(connection, members, member -> lookUp(connection, layer, member))
                 .thenApply(found -> {
                     List<Point> points =
                             found.stream().flatMap(Optional::stream).toList();
@@ -43,7 +43,7 @@ final class ReadCommands {
     }
 
     static CompletableFuture<Reply> zscore(RespConnection connection, Arguments arguments) {
-        return locate(connection, arguments.key(), arguments.member())
+        return lookUp(connection, arguments.key(), arguments.member())
                 .thenApply(point -> point.isEmpty()
                         ? ReplyWriter::noString
                         : out -> out.decimal(Long.toString(point.get().score())));
@@ -73,6 +73,11 @@ final class ReadCommands {
                 .withoutFields();
     }
 
+    /** As {@link #locate}, in the member's turn. */
+    private static CompletableFuture<Optional<Point>> lookUp(RespConnection connection, String layer, String member) {
+        return connection.turns.read(layer, member, connection.worker.loop(), () -> locate(connection, layer, member));
+    }
+
     static CompletableFuture<Optional<Point>> locate(RespConnection connection, String layer, String member) {
         return connection
                 .worker
@@ -86,7 +91,7 @@ final class ReadCommands {
         return Waves.map(
                         connection,
                         arguments.rest(Arguments::member),
-                        member -> locate(connection, layer, member).thenApply(point -> {
+                        member -> lookUp(connection, layer, member).thenApply(point -> {
                             int bytes = point.isPresent() ? Reply.MEMBER_BYTES : ABSENT_BYTES;
                             connection.reserve(bytes);
                             arguments.heldBytes += bytes;

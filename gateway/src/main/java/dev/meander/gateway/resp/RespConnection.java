@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a pipeline so that the caller cannot tell it from one command at a time. Reads run beside reads and writes
- * beside writes, but never one beside the other; writes of one member take turns; replies leave in order.
+ * Runs a pipeline so that the caller cannot tell it from one command at a time. Commands run side by side, but those of one
+ * member take {@link Turns}, a key is not searched while it is written ({@link RunningKeys}), and replies leave in order.
  */
 public final class RespConnection extends Connection {
     /** Bounds the commands that run at once. A heavier command runs alone. */
@@ -48,7 +48,7 @@ public final class RespConnection extends Connection {
 
     private final Queue<Slot> slots = new ArrayDeque<>();
     private final Outbox outbox = new Outbox(this);
-    private Command.Kind runningKind = Command.Kind.READ;
+    private final RunningKeys runningKeys = new RunningKeys();
     private int runningWeight;
     private boolean quitting;
     /** From a refused MULTI to its EXEC: the caller is told that the transaction failed, so none of it may run. */
@@ -117,10 +117,11 @@ public final class RespConnection extends Connection {
             return false;
         }
         int weight = command.isLocal() ? 0 : command.weight() + arguments.remaining();
-        if (weight > 0 && runningWeight > 0 && !fitsBesideTheRunning(command, weight)) {
+        String key = command.isLocal() ? RunningKeys.ANY : arguments.soleKey();
+        if (weight > 0 && runningWeight > 0 && !fitsBesideTheRunning(command, key, weight)) {
             return false;
         }
-        run(command, arguments, weight);
+        run(command, arguments, key, weight);
         return true;
     }
 
@@ -143,8 +144,8 @@ public final class RespConnection extends Connection {
     protected void wake() {}
 
     /** Many deep pipelines wait here for their turn, where on the servers they would be refused as overload. */
-    private boolean fitsBesideTheRunning(Command command, int weight) {
-        return command.kind() == runningKind
+    private boolean fitsBesideTheRunning(Command command, String key, int weight) {
+        return runningKeys.admits(command.kind(), key)
                 && runningWeight + weight <= MAX_WEIGHT
                 && worker.commandWeight().get() + weight <= 2 * MAX_WEIGHT;
     }
@@ -173,10 +174,10 @@ public final class RespConnection extends Connection {
         return command;
     }
 
-    private void run(Command command, Arguments arguments, int weight) {
+    private void run(Command command, Arguments arguments, String key, int weight) {
         long startNanos = System.nanoTime();
         Slot slot = newSlot();
-        runningKind = weight > 0 ? command.kind() : runningKind;
+        runningKeys.began(command.kind(), key);
         runningWeight += weight;
         worker.commandWeight().addAndGet(weight);
         CompletableFuture<Reply> result;
@@ -189,6 +190,7 @@ public final class RespConnection extends Connection {
         boolean version3 = resp3;
         result.handle((reply, thrown) -> {
                     MeanderException error = thrown == null ? null : Errors.of(thrown);
+                    runningKeys.ended(command.kind(), key);
                     runningWeight -= weight;
                     worker.commandWeight().addAndGet(-weight);
                     release(arguments.heldBytes);

@@ -62,7 +62,7 @@ class CommandMemoryTest implements Loop, Network {
     void aPipelineThatWaitsIsReadOnlyAFewKilobytesAhead() {
         serve(1 << 30);
         send("ZREM", 2);
-        send("GEOPOS", 2);
+        send("ZCARD", 1);
         int read = 0;
 
         for (; caller.config().isAutoRead() && read < 1 << 20; read += 600) {
