@@ -64,6 +64,12 @@ public final class Searcher {
         return radius;
     }
 
+    public Found find(Search search, Ground ground) {
+        Found found = new Found();
+        search(search.request(), search.area(), ground, found.reply);
+        return found;
+    }
+
     private static int pageBytes(QueryRequest request) {
         long asked = Integer.toUnsignedLong(request.getPageBytes());
         return asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);

@@ -87,10 +87,23 @@ final class CallMetrics {
 
     /** @param nanos the clock of the node's loop */
     CallMonitor monitor(LongSupplier nanos) {
-        return (link, request, reply, arrivedNanos) -> {
-            Call call = Call.of(request);
-            if (call != null) {
-                record(call, link, request, reply, nanos.getAsLong() - arrivedNanos);
+        return new CallMonitor() {
+            @Override
+            public void answered(Link link, Message request, Message reply, long arrivedNanos) {
+                Call call = Call.of(request);
+                if (call != null) {
+                    record(call, link, request, reply, nanos.getAsLong() - arrivedNanos);
+                }
+            }
+
+            @Override
+            public void answeredWhole(Link link, QueryRequest query, int rowBytes, long tookNanos) {
+                requireNonNull(latencies.get(Call.QUERY)).observe(tookNanos / 1e9);
+                usage.record(link.principal().name(), query.getLayersList(), tookNanos);
+                slowCalls.record(Call.QUERY.label, tookNanos, line -> {
+                    describe(query, line.add("outcome", "ok").add("caller", link.remoteAddress()));
+                    line.add("reply_bytes", rowBytes);
+                });
             }
         };
     }

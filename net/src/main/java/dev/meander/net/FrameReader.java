@@ -66,6 +66,11 @@ final class FrameReader {
         return whole;
     }
 
+    /** Whether the payload that {@link #next} has just given is a flat frame. */
+    boolean wasFlat() {
+        return header >>> 56 == FrameWriter.FLAT;
+    }
+
     /** Of the payload that is coming, or -1 if its header is not whole yet. Consumes no more than the header. */
     int length(ByteBuf in) throws BadFrameException {
         return readHeader(in) ? (int) (header >>> 32) & FrameWriter.MAX_PAYLOAD_BYTES : -1;
@@ -121,7 +126,7 @@ final class FrameReader {
         if (version == TLS_HANDSHAKE) {
             throw new BadFrameException(Failure.Code.INVALID, "one end uses TLS and the other has no credentials");
         }
-        if (version != FrameWriter.VERSION) {
+        if (version != FrameWriter.VERSION && version != FrameWriter.FLAT) {
             throw new BadFrameException(
                     Failure.Code.INVALID,
                     "unknown frame format version " + version + "; this end speaks Meander's version "

@@ -8,14 +8,17 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /**
- * Writes frames, allocating nothing. A frame is, big-endian: the format version (1 byte), the payload's length (3),
- * its CRC32C (4), the payload.
+ * Writes frames. A frame is, big-endian: the format (1 byte), the payload's length (3), its CRC32C (4), the payload.
+ * That is a message, or in the format {@link #FLAT} a {@link dev.meander.protocol.Flat} frame.
  */
 final class FrameWriter {
     static final int VERSION = 4;
+    static final int FLAT = 5;
     static final int HEADER_BYTES = 8;
     static final int MAX_PAYLOAD_BYTES = Link.MAX_MESSAGE_BYTES;
 
@@ -43,6 +46,22 @@ final class FrameWriter {
         end(start);
     }
 
+    /** The memory of {@code out} in which the next frame's payload goes. */
+    static ByteBuffer beginFlat(ByteBuf out, int mostBytes) {
+        return out.nioBuffer(out.writerIndex() + HEADER_BYTES, mostBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    void endFlat(ByteBuffer payload, ByteBuf out) {
+        int length = payload.position();
+        crc.reset();
+        crc.update(payload.flip());
+        out.writeLong(header(FLAT, length)).writerIndex(out.writerIndex() + length);
+    }
+
+    private long header(int format, long length) {
+        return (long) format << 56 | length << 32 | crc.getValue();
+    }
+
     private CodedOutputStream newEncoder() {
         return CodedOutputStream.newInstance(sink, 1024);
     }
@@ -61,7 +80,7 @@ final class FrameWriter {
 
     private void end(int start) {
         long length = (long) target.writerIndex() - start - HEADER_BYTES;
-        target.setLong(start, (long) VERSION << 56 | length << 32 | crc.getValue());
+        target.setLong(start, header(VERSION, length));
         target = Unpooled.EMPTY_BUFFER;
         inFrame = false;
     }

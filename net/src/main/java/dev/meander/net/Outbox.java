@@ -1,5 +1,7 @@
 package dev.meander.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -48,6 +50,11 @@ final class Outbox {
         return buffer;
     }
 
+    /** The buffer that {@link #reserve} has just given. */
+    ByteBuf reserved() {
+        return requireNonNull(open);
+    }
+
     void written() {
         if (gatheredBytes >= FLUSH_BYTES) {
             flush();
@@ -55,6 +62,10 @@ final class Outbox {
             queued = true;
             loop.flushLater(this);
         }
+    }
+
+    boolean awaitsFlush() {
+        return queued && open != null;
     }
 
     void flushQueued() {

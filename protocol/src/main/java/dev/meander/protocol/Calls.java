@@ -4,17 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.MessageOrBuilder;
+import dev.meander.wire.QueryRequest;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -39,9 +35,7 @@ public final class Calls {
     private final Network network;
     private final CausalClock causalClock;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
-    private final Map<Long, Call> calls = new HashMap<>();
-    /** This and each connection's own set spare going through the thousands of calls that a failure holds up. */
-    private final NavigableSet<Call> byDeadline = new TreeSet<>();
+    private final CallTable<Call> calls = new CallTable<>();
 
     private final Map<Link, Connection> accepted = new HashMap<>();
     private final Map<Link, String> callers = new HashMap<>();
@@ -49,18 +43,30 @@ public final class Calls {
     private Link.@Nullable Handler requests;
     private Consumer<Link> onClosed = link -> {};
     private Consumer<Message> onNews = message -> {};
-    private long lastCall;
     private long cluster;
     private boolean sweeping;
     private IntSupplier version = () -> 0;
     private IntPredicate understands = heard -> true;
 
-    private record Call(long id, Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply)
-            implements Comparable<Call> {
-        @Override
-        public int compareTo(Call other) {
-            int order = Long.compare(deadlineNanos, other.deadlineNanos);
-            return order != 0 ? order : Long.compare(id, other.id);
+    /** Takes the reply to a call as it has come, where any other consumer is given a flat one as a message. */
+    public interface FlatReplies extends Consumer<Message> {
+        void acceptFlat(FlatReply reply);
+    }
+
+    private static final class Call extends CallTable.Entry<Call> {
+        final Connection connection;
+        final long cluster;
+        final Consumer<Message> onReply;
+
+        Call(Connection connection, long cluster, long deadlineNanos, Consumer<Message> onReply) {
+            super(connection.unanswered, deadlineNanos);
+            this.connection = connection;
+            this.cluster = cluster;
+            this.onReply = onReply;
+        }
+
+        boolean isForeign(long replyCluster) {
+            return cluster != 0 && replyCluster != 0 && replyCluster != cluster;
         }
     }
 
@@ -106,6 +112,11 @@ public final class Calls {
                 }
                 Connection adopted = message.hasQuery() ? null : accepted.get(link);
                 (adopted == null ? requests : adopted).received(link, message);
+            }
+
+            @Override
+            public void receivedFlat(Link link, Flat frame) {
+                requests.receivedFlat(link, frame);
             }
 
             @Override
@@ -190,22 +201,41 @@ public final class Calls {
 
     public void call(String address, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         Connection connection = connection(address);
-        long id = ++lastCall;
-        Call call = new Call(id, connection, cluster, loop.nanos() + timeoutNanos, onReply);
-        calls.put(id, call);
-        byDeadline.add(call);
-        connection.unanswered.add(id);
+        long id = begin(connection, loop.nanos() + timeoutNanos, onReply);
         if (!connection.offer(request.setCall(id))) {
-            take(id);
+            calls.remove(id);
             String reason = address + ": " + (connection.closed ? connection.reason : "too much is waiting to be sent");
             loop.execute(() ->
                     onReply.accept(Wire.failed(Failure.Code.NOT_SENT, reason).build()));
-            return;
         }
+    }
+
+    /**
+     * Makes a plain search, or without a query a ping, and returns the call's number. It builds no message unless the link
+     * needs one. See {@link FlatRequest}.
+     */
+    public long call(
+            String address, @Nullable QueryRequest query, int timeoutMs, long deadlineNanos, FlatReplies onReply) {
+        Connection connection = connection(address);
+        if (!connection.open || !connection.link.writable() || !connection.link.carriesFlatFrames()) {
+            Message.Builder request = new FlatRequest(0, cluster, timeoutMs, query, true).toMessage().toBuilder();
+            call(address, request, deadlineNanos - loop.nanos(), onReply);
+            return request.getCall();
+        }
+        long id = begin(connection, deadlineNanos, onReply);
+        connection.used = true;
+        new FlatRequest(id, cluster, timeoutMs, query, true).sendOn(connection.link);
+        return id;
+    }
+
+    private long begin(Connection connection, long deadlineNanos, Consumer<Message> onReply) {
+        Call call = new Call(connection, cluster, deadlineNanos, onReply);
+        calls.add(call);
         if (!sweeping) {
             sweeping = true;
             loop.schedule(SWEEP_NANOS, this::sweep);
         }
+        return call.id;
     }
 
     /** Sends a message that wants no reply and may be lost. False if it was dropped here. */
@@ -265,36 +295,15 @@ public final class Calls {
     }
 
     private void sweep() {
-        failLate(loop.nanos());
+        calls.sweep(loop.nanos()).forEach(call -> fail(call.id, "no reply in time"));
         sweeping = !calls.isEmpty();
         if (sweeping) {
             loop.schedule(SWEEP_NANOS, this::sweep);
         }
     }
 
-    private void failLate(long now) {
-        List<Long> late = new ArrayList<>();
-        for (Call call : byDeadline) {
-            if (call.deadlineNanos > now) {
-                break;
-            }
-            late.add(call.id);
-        }
-        Collections.sort(late);
-        late.forEach(id -> fail(id, "no reply in time"));
-    }
-
-    private @Nullable Call take(long id) {
-        Call call = calls.remove(id);
-        if (call != null) {
-            byDeadline.remove(call);
-            call.connection.unanswered.remove(id);
-        }
-        return call;
-    }
-
     private void fail(long id, String reason) {
-        Call call = take(id);
+        Call call = calls.remove(id);
         if (call == null) {
             return;
         }
@@ -325,7 +334,7 @@ public final class Calls {
     private final class Connection implements Link.Handler {
         final String address;
         final Link link;
-        final Set<Long> unanswered = new LinkedHashSet<>();
+        final CallTable.Line<Call> unanswered = new CallTable.Line<>();
         final List<Message> unsent = new ArrayList<>();
         long heardNanos = loop.nanos();
         boolean open;
@@ -360,11 +369,20 @@ public final class Calls {
                     .build();
             introduced |= cluster != 0;
             if (open) {
-                link.send(message);
+                transmit(message);
             } else {
                 unsent.add(copyOf(message));
             }
             return true;
+        }
+
+        private void transmit(Message message) {
+            FlatRequest flat = requests == null && link.carriesFlatFrames() ? FlatRequest.of(message) : null;
+            if (flat == null) {
+                link.send(message);
+            } else {
+                flat.sendOn(link);
+            }
         }
 
         /** As with {@link Link#send}, the message may wrap a buffer that its owner then reuses. */
@@ -379,7 +397,7 @@ public final class Calls {
         @Override
         public void opened(Link link) {
             open = true;
-            unsent.forEach(link::send);
+            unsent.forEach(this::transmit);
             unsent.clear();
         }
 
@@ -397,21 +415,34 @@ public final class Calls {
             if (message.getCall() == 0 && cluster != 0 && message.getCluster() == cluster) {
                 onNews.accept(message);
             }
-            Call call = take(message.getCall());
+            Call call = calls.remove(message.getCall());
+            if (call != null) {
+                call.onReply.accept(call.isForeign(message.getCluster()) ? otherCluster() : message);
+            }
+        }
+
+        @Override
+        public void receivedFlat(Link link, Flat frame) {
+            heardNanos = loop.nanos();
+            FlatReply reply = (FlatReply) frame;
+            Call call = calls.remove(reply.call());
             if (call == null) {
                 return;
             }
-            boolean foreign = call.cluster != 0 && message.getCluster() != 0 && message.getCluster() != call.cluster;
-            call.onReply.accept(
-                    foreign
-                            ? Message.newBuilder()
-                                    .setFailure(Wire.failure(
-                                                    Failure.Code.NOT_SENT,
-                                                    address + ": this server belongs to another cluster")
-                                            .toBuilder()
-                                            .setCause(Wire.OTHER_CLUSTER))
-                                    .build()
-                            : message);
+            if (call.isForeign(reply.header().cluster())) {
+                call.onReply.accept(otherCluster());
+            } else if (call.onReply instanceof FlatReplies replies) {
+                replies.acceptFlat(reply);
+            } else {
+                call.onReply.accept(reply.toMessage());
+            }
+        }
+
+        private Message otherCluster() {
+            Failure failure = Wire.failure(Failure.Code.NOT_SENT, address + ": this server belongs to another cluster");
+            return Message.newBuilder()
+                    .setFailure(failure.toBuilder().setCause(Wire.OTHER_CLUSTER))
+                    .build();
         }
 
         @Override
@@ -419,7 +450,7 @@ public final class Calls {
             this.closed = true;
             this.reason = reason;
             heardNanos = loop.nanos();
-            List.copyOf(unanswered).forEach(id -> fail(id, reason));
+            unanswered.calls().forEach(call -> fail(call.id, reason));
             unsent.clear();
             onClosed.accept(link);
         }

@@ -1,6 +1,7 @@
 package dev.meander.protocol;
 
 import dev.meander.wire.Message;
+import java.nio.ByteBuffer;
 
 /** One connection. Messages arrive in order and once, until it closes. Used only on its loop. */
 public interface Link {
@@ -19,6 +20,24 @@ public interface Link {
 
     /** Encodes the message before it returns, so the message may wrap a reused buffer. Does nothing once closed. */
     void send(Message message);
+
+    /** Whether both ends know {@link Flat} frames. */
+    default boolean carriesFlatFrames() {
+        return false;
+    }
+
+    /**
+     * A little-endian buffer with room for a flat frame of up to so many bytes, to be filled and given to {@link #endFlat}
+     * before anything else is sent. It makes no system call, so it may be filled under a lock.
+     */
+    default ByteBuffer beginFlat(int mostBytes) {
+        throw new UnsupportedOperationException("this link carries no flat frames");
+    }
+
+    /** Sends what is before the buffer's position. */
+    default void endFlat(ByteBuffer frame) {
+        throw new UnsupportedOperationException("this link carries no flat frames");
+    }
 
     /** False while too much waits to be sent. A link that was accepted reads nothing more meanwhile. */
     boolean writable();
@@ -60,6 +79,10 @@ public interface Link {
         default void opened(Link link) {}
 
         void received(Link link, Message message);
+
+        default void receivedFlat(Link link, Flat frame) {
+            received(link, frame.toMessage());
+        }
 
         /** Called once, also for a link that never opened. */
         default void closed(Link link, String reason) {}

@@ -14,6 +14,7 @@ import dev.meander.wire.HistoryRequest;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteReply;
 import dev.meander.wire.WriteResult;
@@ -40,6 +41,14 @@ final class Authorization {
         return request.hasWrite() && caller.rights().contains(Right.WRITE)
                 ? Message.newBuilder().setWriteReply(eachRefused(caller, request))
                 : Wire.failed(Failure.Code.UNAUTHORIZED, reason);
+    }
+
+    /** Whether {@link #refusal} has none for this query, or without one for a ping. */
+    static boolean mayRead(Principal caller, @Nullable QueryRequest query) {
+        return caller.has(Access.READ)
+                || (!caller.isUnknown()
+                        && !caller.isRevoked()
+                        && (query == null || caller.whyNot(Right.READ, query.getLayersList()) == null));
     }
 
     /** The request to check and carry out in place of this one: a grant's list of layers has only its own. */

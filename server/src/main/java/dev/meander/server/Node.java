@@ -89,6 +89,7 @@ public final class Node {
     private final NodeHost host;
     private final ClusterService cluster;
     private final MapService maps;
+    private final CallMonitor callMonitor;
     private final RequestChecks requestChecks;
     private final Queries queries;
 
@@ -132,7 +133,8 @@ public final class Node {
                         saved.node().getCluster() != 0,
                         saved.node().getVersion()));
         shared.calls().setCluster(saved.node().getCluster());
-        this.requestChecks = new RequestChecks(shared, owner.callMonitor());
+        this.callMonitor = owner.callMonitor();
+        this.requestChecks = new RequestChecks(shared, callMonitor);
         Owner stopping = stopFirst(owner);
         this.services = shared;
         Departures departures = new Departures(config.settings().memoryBytes());
@@ -167,7 +169,7 @@ public final class Node {
     public void start() {
         network.listen(
                 config.listen(),
-                services.calls().serve(config.advertise(), this::receive, maps::closed),
+                services.calls().serve(config.advertise(), withFlatRequests(reads, this::receive), maps::closed),
                 config.settings().queryThreads(),
                 this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
@@ -292,7 +294,7 @@ public final class Node {
     private Link.Handler serveReadsOn(Loop thread) {
         owner.prepareQueryThread(thread);
         QueryService service = queries.serviceOn(thread, () -> 0);
-        return (link, message) -> {
+        return withFlatRequests(service, (link, message) -> {
             Caller reply = requestChecks.admit(link, message);
             if (reply != null && message.hasScan()) {
                 loop.execute(() -> scans.handle(
@@ -300,7 +302,11 @@ public final class Node {
             } else if (reply != null) {
                 service.handle(message, reply);
             }
-        };
+        });
+    }
+
+    private Link.Handler withFlatRequests(QueryService service, Link.Handler messages) {
+        return new FlatRequests(services, requestChecks, service, callMonitor, messages);
     }
 
     private void receive(Link link, Message sent) {

@@ -1,5 +1,7 @@
 package dev.meander.server;
 
+import dev.meander.protocol.FlatReply;
+import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Principal;
 import dev.meander.protocol.RequestLimits;
@@ -10,6 +12,7 @@ import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Warmth;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,27 @@ final class RequestChecks {
             drops.admitted(request.getDrop(), principal.name(), link);
         }
         return refusal == null ? caller : null;
+    }
+
+    /** The start of the reply, if the request passes every check. If not, it is to be given as a message, which gets the words. */
+    FlatReply.@Nullable Header admit(Link link, FlatRequest request, long nowNanos) {
+        long own = cluster;
+        QueryRequest query = request.query();
+        boolean passes = !closed
+                && own != 0
+                && request.cluster() == own
+                && Authorization.mayRead(link.principal(), query)
+                && (query == null || (whyNoReads == null && query.getLayersCount() <= RequestLimits.MAX_LAYERS));
+        return passes
+                ? new FlatReply.Header(
+                        request.call(),
+                        own,
+                        services.version().current(),
+                        warmth,
+                        0,
+                        services.clock().at(nowNanos),
+                        services.calls().causalClock().mostAt(nowNanos))
+                : null;
     }
 
     /** The command decides what a recovery deletes, so it must know all that the servers may have saved. */

@@ -14,6 +14,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
@@ -82,6 +83,30 @@ class BadRequestTest {
                         .readNow(Question.search(new Area.Circle(elsewhere, 1)))
                         .hits())
                 .hasSize(1);
+    }
+
+    @Test
+    void soDoesEveryPlainSearch() {
+        stage.populate(60);
+        calls.setCluster(stage.cluster.machines.getFirst().host().cluster());
+        long flatBefore = stage.world.counts().getOrDefault("flat.WholeAnswer", 0L);
+        List<Message> replies = new ArrayList<>();
+        for (int i = 0; i < 3000; i++) {
+            QueryRequest.Builder request = QueryRequest.newBuilder();
+            fill(request);
+            request.setWindowMicros(FlatRequest.SOLE_WINDOW)
+                    .clearSpans()
+                    .clearReadUpTo()
+                    .clearLaterPage()
+                    .clearGridZoom();
+            replies.add(ask(Message.newBuilder().setQuery(request)));
+        }
+
+        assertThat(replies)
+                .allMatch(reply -> reply.getCall() != 0)
+                .noneMatch(reply -> reply.getFailure().getCode() == Failure.Code.READ_FAILED);
+        assertThat(stage.world.counts().get("flat.WholeAnswer")).isGreaterThan(flatBefore);
+        stage.put(bike(1), PLACE);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.server.query.PlainSearches;
 import dev.meander.server.query.QueryService;
 import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Area;
@@ -30,7 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rules of leases and witnesses whose loss other rules hide in nearly every run. These watch the rules themselves. */
 class LeaseRulesScenarioTest {
@@ -45,8 +46,9 @@ class LeaseRulesScenarioTest {
 
     /** Either its thread stalls, or the loop meanwhile hears that this server's clock has stood still. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aSearchOfTwoRangesIsRunAgainIfALeaseEndsMeanwhile(boolean stalls) {
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aSearchOfTwoRangesIsRunAgainIfALeaseEndsMeanwhile(boolean stalls, boolean flat) {
+        stage.cluster.network.setFlatFrames(flat);
         stage.split(new Key(PLACE.cell(), 0));
         stage.rest();
         warmUp();
@@ -60,7 +62,7 @@ class LeaseRulesScenarioTest {
         for (Machine server : stage.cluster.machines) {
             CausalClock clock = server.host().calls().causalClock();
             server.loop().beforeEachReading(() -> {
-                if (!interrupted[0] && isEndOfSearch()) {
+                if (!interrupted[0] && isEndOfSearch(flat ? PlainSearches.class : QueryService.class)) {
                     interrupted[0] = true;
                     if (stalls) {
                         server.loop().standStill(1500 * MILLIS);
@@ -80,12 +82,12 @@ class LeaseRulesScenarioTest {
                         reply -> reply.getCausalNanos() - reply.getQueryReply().getReadAtNanos() < SECONDS);
     }
 
-    private static boolean isEndOfSearch() {
+    private static boolean isEndOfSearch(Class<?> type) {
         return StackWalker.getInstance()
                 .walk(frames -> frames.dropWhile(frame -> !frame.getMethodName().equals("nanos"))
                         .skip(1)
                         .limit(1)
-                        .anyMatch(frame -> frame.getClassName().equals(QueryService.class.getName())
+                        .anyMatch(frame -> frame.getClassName().equals(type.getName())
                                 && frame.getMethodName().equals("search")));
     }
 

@@ -1,5 +1,6 @@
 package dev.meander.client.internal;
 
+import dev.meander.protocol.Flat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
@@ -122,6 +123,11 @@ final class Fuse implements Loop {
             @Override
             public void received(Link link, Message message) {
                 run(() -> handler.received(link, message));
+            }
+
+            @Override
+            public void receivedFlat(Link link, Flat frame) {
+                run(() -> handler.receivedFlat(link, frame));
             }
 
             @Override

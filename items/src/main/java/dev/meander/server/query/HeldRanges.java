@@ -1,17 +1,18 @@
 package dev.meander.server.query;
 
+import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Claim;
 import dev.meander.protocol.Ids;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.core.Replica;
-import dev.meander.wire.LeaseClaim;
 import dev.meander.wire.Members;
-import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,10 @@ final class HeldRanges implements AutoCloseable {
     private final List<Wanted> wanted = new ArrayList<>(0);
     private boolean metOldLease;
 
-    /** The leases from before the arrival, and the first of their ends by the causal clock. */
-    private final LeaseClaim.Builder claim = LeaseClaim.newBuilder().setEndNanos(Long.MAX_VALUE);
+    /** Of the leases from before the arrival: their ranges' members, and the first of their ends by the causal clock. */
+    private final List<Members> claimed = new ArrayList<>(2);
+
+    private long claimEndNanos = Long.MAX_VALUE;
 
     /** When the oldest of them was asked for. */
     private long claimAskedNanos = Long.MAX_VALUE;
@@ -82,10 +85,10 @@ final class HeldRanges implements AutoCloseable {
         held.add(replica);
         readAtNanos = Math.min(readAtNanos, causalEnd);
         if (old) {
-            claim.setEndNanos(Math.min(claim.getEndNanos(), causalEnd));
+            claimEndNanos = Math.min(claimEndNanos, causalEnd);
             claimAskedNanos = Math.min(claimAskedNanos, askedNanos);
-            if (!claim.getGroupsList().contains(replica.descriptor().getMembers())) {
-                claim.addGroups(replica.descriptor().getMembers());
+            if (!claimed.contains(replica.descriptor().getMembers())) {
+                claimed.add(replica.descriptor().getMembers());
             }
         }
         return state;
@@ -95,30 +98,34 @@ final class HeldRanges implements AutoCloseable {
         return clock.leastAt(askedNanos) + replica.leaseNanos();
     }
 
-    /** Tells the caller what it must have confirmed. */
-    void describe(Message.Builder reply, WitnessTokens tokens) {
-        if (claim.getGroupsCount() > 0) {
-            for (Members group : claim.getGroupsList()) {
-                addTokens(group.getVotersList(), tokens);
-                addTokens(group.getOldVotersList(), tokens);
-            }
-            reply.setLease(claim);
+    /** What the caller must have confirmed, if anything. */
+    @Nullable
+    Claim claim(WitnessTokens known) {
+        if (claimed.isEmpty()) {
+            return null;
         }
+        long[][] groups = Claim.groupsOf(claimed);
+        long[] tokens = {};
+        for (long[] voters : groups) {
+            for (long voter : voters) {
+                OptionalLong token = known.knownBefore(Ids.nodeOf(voter), claimAskedNanos);
+                if (token.isPresent() && !Longs.contains(tokens, token.getAsLong())) {
+                    tokens = Arrays.copyOf(tokens, tokens.length + 1);
+                    tokens[tokens.length - 1] = token.getAsLong();
+                }
+            }
+        }
+        return new Claim(claimEndNanos, groups, tokens);
     }
 
-    /** Tells it when the rows were read, and from when their notes are. */
+    long readAtNanos() {
+        return readAtNanos;
+    }
+
+    /** Tells the caller when the rows were read, and from when their notes are. */
     void addTimes(QueryReply.Builder rows) {
         rows.setReadAtNanos(readAtNanos)
                 .setNotesFromNanos(Math.max(0, clock.mostAt(nowNanos) - 1000 * rows.getWindowMicros()));
-    }
-
-    private void addTokens(List<Long> voters, WitnessTokens tokens) {
-        for (long voter : voters) {
-            OptionalLong token = tokens.knownBefore(Ids.nodeOf(voter), claimAskedNanos);
-            if (token.isPresent() && !claim.getTokensList().contains(token.getAsLong())) {
-                claim.addTokens(token.getAsLong());
-            }
-        }
     }
 
     /** How often the read has waited for the disk before. */

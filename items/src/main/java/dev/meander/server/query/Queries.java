@@ -64,7 +64,7 @@ public final class Queries {
         if (!thread.equals(services.loop())) {
             replicas.loadEstimator.watchQueryThread(thread);
         }
-        ReadLog log = new ReadLog();
+        ReadLog log = new ReadLog(thread.random());
         logs.add(log);
         ReadQueue queue = new ReadQueue(
                 thread,
@@ -82,6 +82,11 @@ public final class Queries {
                         .setToken(WitnessTokens.token(
                                 replicas.rollback.boot(), services.tokens().startsMet()))
                         .build();
+            }
+
+            @Override
+            public boolean shedsCrowd() {
+                return !shares.isEmpty();
             }
 
             @Override

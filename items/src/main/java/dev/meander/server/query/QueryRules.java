@@ -18,6 +18,25 @@ import dev.meander.wire.QueryRequest;
 final class QueryRules {
     private QueryRules() {}
 
+    /** As {@link #checkedArea}, and ready to be searched under the locks. */
+    static Area preparedArea(QueryRequest request) {
+        Area area = checkedArea(request);
+        if (request.hasPolygon() && request.getLimit() == 0) {
+            // The area remembers it. Made under the locks, it could keep the loop waiting.
+            var _ = area.covering();
+        }
+        return area;
+    }
+
+    /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
+    static QueryRequest affordable(QueryRequest request, ReadQueue queue, long nowNanos) {
+        return request.getLimit() > 0
+                        || request.getPageBytes() <= Searcher.DEFAULT_PAGE_BYTES
+                        || queue.hasRoomForLargeAnswer(nowNanos)
+                ? request
+                : request.toBuilder().setPageBytes(Searcher.DEFAULT_PAGE_BYTES).build();
+    }
+
     /** @throws IllegalArgumentException naming the rule that it breaks */
     static Area checkedArea(QueryRequest request) {
         Area area = Areas.read(request);

@@ -2,6 +2,7 @@ package dev.meander.server.query;
 
 import static dev.meander.index.Searcher.DEFAULT_PAGE_BYTES;
 import static dev.meander.protocol.Clocks.USABLE_RETENTION;
+import static dev.meander.protocol.FlatRequest.SOLE_WINDOW;
 import static dev.meander.server.base.Counters.Event.FETCHES;
 import static dev.meander.server.base.Counters.Event.NOTES_SENT;
 import static dev.meander.server.base.Counters.Event.QUERIES;
@@ -16,6 +17,7 @@ import dev.meander.geo.Vicinity;
 import dev.meander.index.Searcher;
 import dev.meander.protocol.Areas;
 import dev.meander.protocol.BackgroundQueue;
+import dev.meander.protocol.Claim;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -39,22 +41,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
 public final class QueryService {
-    /** What receiving and answering a request costs, beyond its search. */
-    private static final double REQUEST_MICROS = 15;
-    /** What each further server adds to a search that needs several, the client's part included. */
-    private static final double REPEATED_MICROS = 3 * REQUEST_MICROS;
-    /** Sending an answer, on top of finding it. */
-    private static final double MICROS_PER_BYTE = 0.001;
-    /** A search that took longer was paused, and its range is no hotter for that. */
-    private static final double MAX_SEARCH_MICROS = 2000;
-
     private static final int MAX_FETCH_BYTES = 1 << 20;
 
     /** That one fetch has read from the disk at a time. */
     private static final int MAX_FETCH_KEYS = 64;
-
-    /** What a client asks for when it expects no other reply. */
-    private static final long SOLE_WINDOW = 1;
 
     /** After so many waits for the disk a nearest search replies with what it has, since all that it needs may not fit in memory. */
     private static final int MAX_ROUNDS = 4;
@@ -71,6 +61,9 @@ public final class QueryService {
     interface Help {
         /** The answer to a ping. */
         Ping testimony();
+
+        /** Whether a share of some range's reads is being refused, for a full network. */
+        boolean shedsCrowd();
 
         /** See {@link Queries#outageOf}. */
         @Nullable
@@ -90,6 +83,7 @@ public final class QueryService {
     private final ReadLog log;
     private final Help help;
     private final Searcher searcher = new Searcher();
+    private final PlainSearches plain;
 
     QueryService(
             Services services, Replicas replicas, ReadQueue queue, BackgroundQueue polygons, ReadLog log, Help help) {
@@ -99,6 +93,16 @@ public final class QueryService {
         this.polygons = polygons;
         this.log = log;
         this.help = help;
+        this.plain = new PlainSearches(services, replicas, queue, log, searcher, help::shedsCrowd);
+    }
+
+    public PlainSearches plain() {
+        return plain;
+    }
+
+    /** The answer to a ping. */
+    public Ping testimony() {
+        return help.testimony();
     }
 
     public ReadQueue queue() {
@@ -131,23 +135,14 @@ public final class QueryService {
 
     private void query(QueryRequest request, boolean newLease, Caller reply) {
         if (Areas.isQuickToRead(request)) {
-            submit(request, areaOf(request), newLease, reply);
+            submit(request, QueryRules.preparedArea(request), newLease, reply);
         } else {
             polygons.submit(
                     reply.link(),
-                    () -> areaOf(request),
+                    () -> QueryRules.preparedArea(request),
                     area -> guard(reply, () -> submit(request, area.get(), newLease, reply)),
                     () -> reply.accept(queue.refusal("this one waited too long behind other large polygons")));
         }
-    }
-
-    private static Area areaOf(QueryRequest request) {
-        Area area = QueryRules.checkedArea(request);
-        if (request.hasPolygon() && request.getLimit() == 0) {
-            // The area remembers it. Made under the locks, it could keep the loop waiting.
-            var _ = area.covering();
-        }
-        return area;
     }
 
     private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
@@ -208,8 +203,9 @@ public final class QueryService {
             try (HeldRanges ranges = new HeldRanges(
                     services.layout(), services.calls().causalClock(), arrivedNanos, newLease, nowNanos, rounds)) {
                 Message.Builder reply = read.run(ranges, nowNanos, waitedNanos, mayWait);
-                if (reply != null && !reply.hasFailure()) {
-                    ranges.describe(reply, services.tokens());
+                Claim claim = ranges.claim(services.tokens());
+                if (reply != null && !reply.hasFailure() && claim != null) {
+                    reply.setLease(claim.toWire());
                 }
                 if (!ranges.awaited().isEmpty()) {
                     help.renew(ranges.awaited(), arrivedNanos);
@@ -239,7 +235,7 @@ public final class QueryService {
             boolean mayWait) {
         LeasedGround ground = new LeasedGround(replicas, request, area, forGrant, ranges);
         QueryReply.Builder reply = QueryReply.newBuilder();
-        double radius = searcher.search(affordable(request, nowNanos), area, ground, reply);
+        double radius = searcher.search(QueryRules.affordable(request, queue, nowNanos), area, ground, reply);
         Area searched =
                 area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         ground.hidePages(reply, searched);
@@ -298,10 +294,7 @@ public final class QueryService {
         if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
-        double micros = costMicros(reply, endNanos - nowNanos);
-        double repeated = request.getWindowMicros() > SOLE_WINDOW ? Math.min(micros, REPEATED_MICROS) : 0;
-        int shares = ranges.held().size();
-        ranges.held().forEach(replica -> log.add(replica, area, micros / shares, repeated / shares));
+        log.add(ranges.held(), area, endNanos - nowNanos, rowBytes(reply), request.getWindowMicros() > SOLE_WINDOW);
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
         return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
@@ -328,21 +321,12 @@ public final class QueryService {
         return Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
     }
 
-    /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
-    private QueryRequest affordable(QueryRequest request, long nowNanos) {
-        return request.getLimit() > 0
-                        || request.getPageBytes() <= DEFAULT_PAGE_BYTES
-                        || queue.hasRoomForLargeAnswer(nowNanos)
-                ? request
-                : request.toBuilder().setPageBytes(DEFAULT_PAGE_BYTES).build();
-    }
-
-    private static double costMicros(QueryReply.Builder reply, long searchNanos) {
-        double micros = REQUEST_MICROS + Math.min(MAX_SEARCH_MICROS, searchNanos / 1e3);
+    private static int rowBytes(QueryReply.Builder reply) {
+        int bytes = 0;
         for (int i = 0; i < reply.getLayersCount(); i++) {
-            micros += reply.getLayers(i).getPacks().size() * MICROS_PER_BYTE;
+            bytes += reply.getLayers(i).getPacks().size();
         }
-        return micros;
+        return bytes;
     }
 
     private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {

@@ -125,6 +125,21 @@ public final class ReadQueue {
         runSoon();
     }
 
+    /** Whether a read may be served as it arrives, without a turn. If it is, {@link #served} must follow. */
+    public boolean isOpen(long nowNanos) {
+        return turns.isEmpty() && (!scheduled || nowNanos - scheduledNanos < SLICE_NANOS);
+    }
+
+    public void served(long startNanos, long endNanos) {
+        busyNanos.add((double) (endNanos - startNanos));
+        if (!scheduled) {
+            // That ends this pass's account.
+            scheduled = true;
+            scheduledNanos = startNanos;
+            loop.execute(this::runSlice);
+        }
+    }
+
     /** For the second and later pages of a large answer. */
     void submitPage(Read read, Caller caller) {
         submit(PAGES, read, caller);

@@ -17,6 +17,9 @@
  * lock. A lease may have ended since it took the first, and an item may then have left the last range for the first unseen.
  * So a read of several ranges checks all their leases again at its end, and starts over if one has gone.
  *
+ * <p><b>Plain searches.</b> {@link dev.meander.server.query.PlainSearches} answers a search that needs no notes, hints or waits. It holds the
+ * same locks and leases, and fills the link's buffer under them, but makes no system call until it has let them go.
+ *
  * <p>Everything else goes by message. A read asks the loop to read blocks or to renew a lease, and the loop
  * collects each thread's {@link dev.meander.server.query.ReadLog} at its tick.
  *

@@ -2,6 +2,7 @@ package dev.meander.server.base;
 
 import dev.meander.protocol.Link;
 import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
 
 /** Hears of each reply to a {@link Caller}, on the thread that sends it. It must be quick, and changes nothing. */
 public interface CallMonitor {
@@ -9,4 +10,7 @@ public interface CallMonitor {
 
     /** {@code arrivedNanos} is when the request was read, by the loop's clock. */
     void answered(Link link, Message request, Message reply, long arrivedNanos);
+
+    /** In place of that, for a plain search that has had its flat reply, so long after it was read. */
+    default void answeredWhole(Link link, QueryRequest query, int rowBytes, long nanos) {}
 }

@@ -169,9 +169,15 @@ public final class ClusterTime {
 
     /** Puts into the reply to a read the time from which its items' time left is counted. */
     public Message.Builder tell(Message.Builder reply) {
+        Told told = tell();
+        return reply.setTimeMs(told.millis()).setTimeIsGuessed(told.isGuessed());
+    }
+
+    /** What a client is told. */
+    public record Told(long millis, boolean isGuessed) {}
+
+    public Told tell() {
         long millis = millis();
-        return millis == 0
-                ? reply.setTimeMs(loop.wallMicros() / 1000).setTimeIsGuessed(true)
-                : reply.setTimeMs(millis + TOLD_AHEAD_MILLIS);
+        return new Told(millis == 0 ? loop.wallMicros() / 1000 : millis + TOLD_AHEAD_MILLIS, millis == 0);
     }
 }

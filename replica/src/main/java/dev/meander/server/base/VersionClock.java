@@ -25,7 +25,12 @@ public final class VersionClock {
     }
 
     public long now() {
-        return offset + loop.nanos() / 1000;
+        return at(loop.nanos());
+    }
+
+    /** For a caller that has just read the loop's clock. */
+    public long at(long nowNanos) {
+        return offset + nowNanos / 1000;
     }
 
     /** Half of the lead is left for folded puts. */

@@ -3,17 +3,22 @@ package dev.meander.sim.world;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
+import dev.meander.protocol.Flat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Principal;
 import dev.meander.wire.Message;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection, with all that is on its way to it. */
 final class SimLink implements Link {
-    /** Without a message, the end of the stream. */
-    private record Packet(long due, @Nullable Message message, int bytes) {}
+    /** Without a message, the end of the stream. {@code flat} is that message, if it was sent as a flat frame. */
+    private record Packet(
+            long due, @Nullable Message message, @Nullable Flat flat, int bytes) {}
 
     final SimLoop loop;
     final Computer remote;
@@ -44,19 +49,42 @@ final class SimLink implements Link {
 
     @Override
     public void send(Message original) {
-        if (closed || !loop.alive()) {
-            return;
+        if (!closed && loop.alive()) {
+            byte[] bytes = original.toByteArray();
+            // A thousand copies of a large map fit in one heap only if they share their descriptors.
+            send(bytes, original.hasMapReply() ? original : decode(bytes), null);
         }
+    }
+
+    @Override
+    public boolean carriesFlatFrames() {
+        return network.flatFrames;
+    }
+
+    @Override
+    public ByteBuffer beginFlat(int mostBytes) {
+        return ByteBuffer.allocate(mostBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Taps and the censor see it as a message, and what the censor changes arrives as one. */
+    @Override
+    public void endFlat(ByteBuffer frame) {
+        if (!closed && loop.alive()) {
+            byte[] bytes = Arrays.copyOf(frame.array(), frame.position());
+            Flat flat = Flat.parse(bytes);
+            world.count("flat." + flat.getClass().getSimpleName());
+            send(bytes, flat.toMessage(), flat);
+        }
+    }
+
+    private void send(byte[] bytes, Message sent, @Nullable Flat flat) {
         if (!opened) {
             throw new Violation("network", loop.computer + " sent on a link that had not opened");
         }
-        byte[] bytes = original.toByteArray();
         if (bytes.length > MAX_MESSAGE_BYTES) {
-            throw new Violation(
-                    "network", loop.computer + " sent a " + original.getBodyCase() + " that no frame can hold");
+            throw new Violation("network", loop.computer + " sent a " + sent.getBodyCase() + " that no frame can hold");
         }
-        // A thousand copies of a large map fit in one heap only if they share their descriptors.
-        Message message = network.censor.apply(original.hasMapReply() ? original : decode(bytes));
+        Message message = network.censor.apply(sent);
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
@@ -77,9 +105,9 @@ final class SimLink implements Link {
                 world.trace(() -> "that message is lost");
                 return;
             }
-            peer.enqueue(message, bytes.length);
+            peer.enqueue(message, null, bytes.length);
         }
-        peer.enqueue(message, bytes.length);
+        peer.enqueue(message, flat != null && message.equals(sent) ? flat : null, bytes.length);
     }
 
     @Override
@@ -143,7 +171,7 @@ final class SimLink implements Link {
         loop.computer.openLinks--;
         loop.execute(() -> handler.closed(this, reason));
         if (peer != null) {
-            peer.enqueue(null, 0);
+            peer.enqueue(null, null, 0);
         }
     }
 
@@ -159,13 +187,13 @@ final class SimLink implements Link {
         }
     }
 
-    private void enqueue(@Nullable Message message, int bytes) {
+    private void enqueue(@Nullable Message message, @Nullable Flat flat, int bytes) {
         if (!closed) {
             long delay = (peer == null ? 0 : peer.loop.processor.backlogNanos())
                     + remote.tunnel.backlogNanos()
                     + loop.computer.tunnel.backlogNanos()
                     + network.delay(remote, loop.computer);
-            incoming.add(new Packet(world.now() + delay, message, bytes));
+            incoming.add(new Packet(world.now() + delay, message, flat, bytes));
             incomingBytes += bytes;
             wake();
         }
@@ -199,7 +227,11 @@ final class SimLink implements Link {
             } else {
                 loop.processor.charge(packet.bytes, receivedAt == world.now());
                 receivedAt = world.now();
-                handler.received(this, packet.message);
+                if (packet.flat == null) {
+                    handler.received(this, packet.message);
+                } else {
+                    handler.receivedFlat(this, packet.flat);
+                }
             }
         }
         pumping = false;

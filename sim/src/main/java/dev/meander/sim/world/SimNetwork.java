@@ -51,6 +51,7 @@ public final class SimNetwork {
     final World world;
     final int bufferBytes;
     final List<Tap> taps = new ArrayList<>();
+    boolean flatFrames = true;
     UnaryOperator<Message> censor = UnaryOperator.identity();
     final Set<SimLink> links = new LinkedHashSet<>();
     private final Set<SimLink> blocked = new LinkedHashSet<>();
@@ -129,6 +130,11 @@ public final class SimNetwork {
     public Runnable tap(Tap tap) {
         taps.add(tap);
         return () -> taps.remove(tap);
+    }
+
+    /** Without them, every search and ping travels as it does to or from a process of 0.6.0. */
+    public void setFlatFrames(boolean flatFrames) {
+        this.flatFrames = flatFrames;
     }
 
     /** From now on every message is sent as this leaves it, so that a scenario can lose just a part of a batch. */

@@ -127,7 +127,7 @@ public abstract class DistinctRows implements Results {
     }
 
     /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
-    private static boolean areDistinct(List<Chunk> chunks) {
+    static boolean areDistinct(List<Chunk> chunks) {
         int[] prints = new int[4 * Integer.highestOneBit(1 + Chunk.count(chunks) * 3 / 2)];
         byte[] ids = {};
         for (Chunk chunk : chunks) {

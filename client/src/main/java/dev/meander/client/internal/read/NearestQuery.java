@@ -3,6 +3,7 @@ package dev.meander.client.internal.read;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
 import dev.meander.client.internal.read.OpenGround.Piece;
+import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Area;
@@ -11,6 +12,7 @@ import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.geo.Vicinity;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
@@ -66,38 +68,55 @@ final class NearestQuery extends Query {
     }
 
     private void askAtCentre() {
-        Circle circle = search.centre;
-        long cell = circle.cell();
-        Route route = cluster.map.route(new Key(cell, 0));
+        Route route = cluster.map.route(new Key(search.centre.cell(), 0));
         if (route == null) {
             stranded(null);
             return;
         }
-        double cells = route.span().end().cell() - route.span().start().cell();
-        reachMeters = Math.max(1, FIRST_REACH * Math.sqrt(cells * LEAF_SQUARE_METERS));
-        Span centre = new Span(new Key(cell, 0), new Key(cell + 1, 0)).intersect(route.span());
-        if (nearest.area() instanceof ClippedCircle clipped && !clipped.meets(centre)) {
+        List<Piece> centre = firstPieces(route);
+        if (nearest.area() instanceof ClippedCircle clipped
+                && !clipped.meets(centre.get(0).spans().get(0))) {
             leftCentre = true;
             askWithinReach();
             return;
         }
-        Peer peer = cluster.replicas.best(route, around(route), this::isUsable, trace.servers());
+        Peer peer =
+                cluster.replicas.best(route, around(cluster, route, nearest.area()), this::isUsable, trace.servers());
         if (peer == null) {
             stranded(route);
         } else {
-            send(peer, List.of(new Piece(route, List.of(centre))), false, true);
+            send(peer, centre, false, true);
         }
     }
 
+    @Override
+    List<Piece> firstPieces(Route centre) {
+        reachMeters = firstReachMeters(centre);
+        long cell = search.centre.cell();
+        return List.of(new Piece(
+                centre, List.of(new Span(new Key(cell, 0), new Key(cell + 1, 0)).intersect(centre.span()))));
+    }
+
+    private static double firstReachMeters(Route centre) {
+        double cells = centre.span().end().cell() - centre.span().start().cell();
+        return Math.max(1, FIRST_REACH * Math.sqrt(cells * LEAF_SQUARE_METERS));
+    }
+
+    /** Whether every server holds this range, and so most likely all others. */
+    static boolean isEverywhere(Cluster cluster, Route route) {
+        return cluster.map.serverCount() <= route.range().getMembers().getVotersCount();
+    }
+
     /** The ground that the search is likely to need. It cannot favour a server where all of them hold the centre's range. */
-    private List<Piece> around(Route centre) {
-        if (cluster.map.serverCount() <= centre.range().getMembers().getVotersCount()) {
+    static List<Piece> around(Cluster cluster, Route centre, Vicinity area) {
+        if (isEverywhere(cluster, centre)) {
             return List.of();
         }
-        List<Span> near = nearest.area()
-                .withRadius(Math.min(reachMeters, search.centre.radiusMeters()))
-                .covering();
-        return ground.divide(near, cluster.map, span -> true, 16).pieces();
+        Area near =
+                area.withRadius(Math.min(firstReachMeters(centre), area.circle().radiusMeters()));
+        return new OpenGround(near)
+                .divide(near.covering(), cluster.map, span -> true, 16)
+                .pieces();
     }
 
     /** Asks without spans: a server stops at its own Nth item, however much ground it holds. */

@@ -4,6 +4,7 @@ import static dev.meander.protocol.Clocks.DRIFT;
 
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.protocol.Clocks;
+import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Loop;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
@@ -68,6 +69,11 @@ final class NoteWindow {
         }
     }
 
+    /** Its first request was sent at this earlier time. */
+    void beganAt(long nanos) {
+        beganNanos = nanos;
+    }
+
     boolean isUnused() {
         return !used;
     }
@@ -79,7 +85,7 @@ final class NoteWindow {
     /** {@code sole}: no other request is expected to be answered. */
     long microsToAsk(long retentionMs, boolean sole) {
         if (sole && !used && misses == 0) {
-            return 1;
+            return FlatRequest.SOLE_WINDOW;
         }
         long passed = loop.nanos() - beganNanos + doubtNanos;
         // The allowance for one slow reply must not use up a short retention: the next may well be quick.

@@ -1,6 +1,7 @@
 package dev.meander.client.internal.read;
 
 import com.google.common.math.IntMath;
+import dev.meander.client.ClientOptions;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
 import dev.meander.client.internal.read.OpenGround.Piece;
@@ -8,7 +9,6 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Replicas.Plan;
 import dev.meander.client.internal.routing.Replicas.Share;
 import dev.meander.client.internal.rows.Chunk;
-import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -22,6 +22,7 @@ import dev.meander.wire.QueryRequest;
 import dev.meander.wire.WireSpan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,24 @@ class Query extends GroundRead<Piece> {
             Chase moved = chase;
             onceCaughtUp(moved == null ? onEnd : () -> moved.run(() -> onceCaughtUp(onEnd)));
         }
+    }
+
+    /** In place of its first request. Returns what the reply is to be given to. */
+    final Consumer<Message> adopt(Sent sent) {
+        asked = true;
+        window.beganAt(sent.nanos());
+        List<Piece> pieces = firstPieces(sent.route());
+        return adopt(sent, pieces.isEmpty() ? List.of(new Piece(sent.route(), List.of())) : pieces);
+    }
+
+    /** The ground that a first request to one server is for, given the route of the centre. */
+    List<Piece> firstPieces(Route centre) {
+        return ground.divide(ground.spans(), cluster.map, span -> true, MAX_PIECES)
+                .pieces();
+    }
+
+    static int soleReplyBytes(ClientOptions options) {
+        return IntMath.saturatedMultiply(options.pageBytes(), PAGES_IN_SOLE_REPLY);
     }
 
     private void onceCaughtUp(Runnable next) {
@@ -189,7 +208,7 @@ class Query extends GroundRead<Piece> {
                 .setLaterPage(paging);
         ground.begun().forEach(request::addReadUpTo);
         if (sole) {
-            request.setPageBytes(IntMath.saturatedMultiply(request.getPageBytes(), PAGES_IN_SOLE_REPLY));
+            request.setPageBytes(soleReplyBytes(options));
         }
         SpanSet spans = new SpanSet();
         for (Piece piece : pieces) {
@@ -264,7 +283,7 @@ class Query extends GroundRead<Piece> {
             Chunk.addAll(layer, chunks);
         }
         if (results.keepsRows()) {
-            scope.hold(Chunk.memory(chunks) + (search.sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0));
+            scope.hold(search.memoryOf(chunks));
         }
         return chunks;
     }

@@ -2,6 +2,8 @@ package dev.meander.client.internal.read;
 
 import com.google.common.hash.Hashing;
 import dev.meander.client.Item;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
@@ -107,6 +109,11 @@ public final class SearchSpec {
                         item.version(),
                         attributes ? item.fields() : Map.of(),
                         attributes ? item.timeLeft() : null);
+    }
+
+    /** Of one reply's rows, with what sorting them will take. */
+    long memoryOf(List<Chunk> chunks) {
+        return Chunk.memory(chunks) + (sorted ? (long) Row.BYTES * Chunk.count(chunks) : 0);
     }
 
     /** Only names and positions. */

@@ -19,10 +19,27 @@ public final class Searches {
 
     public static void whole(Scope scope, SearchSpec search, Consumer<Found> onFound) {
         Trace trace = new Trace();
-        if (search.limit > 0) {
-            nearest(scope, trace, search, onFound);
+        if (search.limit > MAX_SERVER_LIMIT) {
+            guessThenRead(scope, trace, search, onFound);
             return;
         }
+        Consumer<List<Chunk>> onRows = chunks -> {
+            scope.hold(search.memoryOf(chunks));
+            if (!scope.hasEnded()) {
+                onFound.accept(new Found(scope, search, trace, chunks, List.of()));
+            }
+        };
+        PlainSearch.run(
+                scope,
+                search,
+                trace,
+                onRows,
+                () -> search.limit > 0
+                        ? nearest(scope, trace, search, onFound)
+                        : everything(scope, trace, search, onFound));
+    }
+
+    private static Query everything(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
         List<Chunk> all = new ArrayList<>(2);
         Results results = new DistinctRows(scope, search.area) {
             @Override
@@ -35,8 +52,8 @@ public final class Searches {
                 return true;
             }
         };
-        new Query(scope, trace, search, results, () -> onFound.accept(new Found(scope, search, trace, all, List.of())))
-                .resume();
+        return new Query(
+                scope, trace, search, results, () -> onFound.accept(new Found(scope, search, trace, all, List.of())));
     }
 
     public static void count(Scope scope, SearchSpec search, LongConsumer onCount) {
@@ -50,13 +67,23 @@ public final class Searches {
 
     /** Reads the name and position of every item, each once. */
     public static void positions(Scope scope, SearchSpec search, Consumer<Chunk> onChunk, Runnable onEnd) {
-        Results results = new DistinctRows(scope, search.area) {
-            @Override
-            protected void deliver(List<Chunk> chunks) {
-                chunks.forEach(onChunk);
+        Trace trace = new Trace();
+        SearchSpec bare = search.bare();
+        Consumer<List<Chunk>> onRows = chunks -> {
+            chunks.forEach(onChunk);
+            if (!scope.hasEnded()) {
+                onEnd.run();
             }
         };
-        new Query(scope, new Trace(), search.bare(), results, onEnd).resume();
+        PlainSearch.run(scope, bare, trace, onRows, () -> {
+            Results results = new DistinctRows(scope, search.area) {
+                @Override
+                protected void deliver(List<Chunk> chunks) {
+                    chunks.forEach(onChunk);
+                }
+            };
+            return new Query(scope, trace, bare, results, onEnd);
+        });
     }
 
     /** The last page says how the whole search ran. */
@@ -66,6 +93,16 @@ public final class Searches {
             return;
         }
         Trace trace = new Trace();
+        PlainSearch.run(
+                scope,
+                search,
+                trace,
+                chunks -> pages.finish(toPage.apply(new Found(scope, search, trace, chunks, List.of()))),
+                () -> paged(scope, trace, search, pages, toPage));
+    }
+
+    private static <T> Query paged(
+            Scope scope, Trace trace, SearchSpec search, PageQueue<T> pages, Function<Found, T> toPage) {
         Results results = new DistinctRows(scope, search.area) {
             @Override
             protected void deliver(List<Chunk> chunks) {
@@ -86,25 +123,21 @@ public final class Searches {
                 results,
                 () -> pages.finish(toPage.apply(new Found(scope, search, trace, List.of(), List.of()))));
         pages.onRoom(query::resume);
-        query.resume();
+        return query;
     }
 
-    private static void nearest(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
+    private static Query nearest(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
+        NearestRows rows = new NearestRows(scope, search, search.limit);
         Runnable wide = () -> guessThenRead(scope, trace, search, onFound);
-        if (search.limit > MAX_SERVER_LIMIT) {
-            wide.run();
-        } else {
-            NearestRows rows = new NearestRows(scope, search, search.limit);
-            DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onFound);
-            new NearestQuery(scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse)
-                    .resume();
-        }
+        DoubleConsumer sparse = reached -> readWithin(scope, trace, search, Math.max(1, 2 * reached), onFound);
+        return new NearestQuery(
+                scope, trace, search, rows, () -> onFound.accept(rows.found(search, trace)), wide, sparse);
     }
 
     /** For a nearest N that does not fit one reply: a smaller search without values shows how dense the ground is. */
     private static void guessThenRead(Scope scope, Trace trace, SearchSpec search, Consumer<Found> onFound) {
         int probed = Math.min(search.limit, MAX_SERVER_LIMIT);
-        nearest(scope, trace, search.bare().nearest(probed), found -> {
+        Consumer<Found> onProbed = found -> {
             double farthest = found.measured().stream()
                     .mapToDouble(row -> row.distanceMeters)
                     .max()
@@ -113,7 +146,8 @@ public final class Searches {
                     ? search.centre.radiusMeters()
                     : farthest * 1.05 * Math.sqrt((double) search.limit / probed);
             readWithin(scope, trace, search, guess, onFound);
-        });
+        };
+        nearest(scope, trace, search.bare().nearest(probed), onProbed).resume();
     }
 
     /** Pages through all within the radius and keeps the nearest N; widens it if it held fewer. */

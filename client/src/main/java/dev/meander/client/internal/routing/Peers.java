@@ -2,16 +2,21 @@ package dev.meander.client.internal.routing;
 
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.FlatReply;
+import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Relayed;
+import dev.meander.protocol.WholeAnswer;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
+import dev.meander.wire.QueryRequest;
 import dev.meander.wire.Server;
 import dev.meander.wire.Warmth;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,6 +90,43 @@ public final class Peers {
         });
     }
 
+    /** As {@link #read}, for a {@link FlatRequest#isPlain plain} search that goes straight to its server. Returns the call's number. */
+    public long search(Peer peer, QueryRequest query, long now, Duration timeout, Calls.FlatReplies onReply) {
+        return readFlat(peer, query, now, timeout.toNanos(), onReply);
+    }
+
+    private long readFlat(
+            Peer peer, @Nullable QueryRequest query, long sent, long timeoutNanos, Calls.FlatReplies onReply) {
+        sentRead(peer, true, query == null, sent);
+        return reads.call(peer.server.getAddress(), query, 0, sent + timeoutNanos, new Calls.FlatReplies() {
+            @Override
+            public void accept(Message reply) {
+                endedRead(peer, sent, true, reply);
+                onReply.accept(reply);
+            }
+
+            @Override
+            public void acceptFlat(FlatReply reply) {
+                endedRead(peer, sent, reply);
+                onReply.acceptFlat(reply);
+            }
+        });
+    }
+
+    private void endedRead(Peer peer, long sent, FlatReply reply) {
+        long now = loop.nanos();
+        FlatReply.Header header = reply.header();
+        peer.displaced = false;
+        heard(peer, peer.detector, header.warmth(), header.clock(), header.version(), now);
+        if (reply instanceof WholeAnswer whole) {
+            extras.answered();
+            heardTime(whole.timeMs(), whole.timeIsGuessed(), now);
+            endedRead(peer, sent, true, isSmallAnswer(whole.rowGroups().size()), now);
+        } else {
+            endedRead(peer, sent, false, true, now);
+        }
+    }
+
     /** See {@link Replicas#mirror}. */
     public void sendCopy(Peer peer, Message.Builder request) {
         read(peer, request, PING_TIMEOUT_NANOS, true, reply -> {});
@@ -143,7 +185,11 @@ public final class Peers {
 
     /** Whether the reply's delay says how fast its server is. */
     public static boolean isSmallAnswer(Message reply) {
-        return !reply.hasFailure() && reply.getSerializedSize() <= SMALL_REPLY_BYTES;
+        return !reply.hasFailure() && isSmallAnswer(reply.getSerializedSize());
+    }
+
+    public static boolean isSmallAnswer(int bytes) {
+        return bytes <= SMALL_REPLY_BYTES;
     }
 
     /** Counts as heard the bytes of a large reply that is still coming. To be called before a silence is acted on. */
@@ -180,7 +226,12 @@ public final class Peers {
         }
     }
 
-    void ping(Peer peer, Consumer<Message> onReply) {
+    /** Of a server that is called directly. */
+    void pingWitness(Peer peer, Calls.FlatReplies onReply) {
+        readFlat(peer, null, loop.nanos(), PING_TIMEOUT_NANOS, onReply);
+    }
+
+    private void ping(Peer peer, Consumer<Message> onReply) {
         read(peer, Message.newBuilder().setPing(Ping.getDefaultInstance()), PING_TIMEOUT_NANOS, true, onReply);
     }
 

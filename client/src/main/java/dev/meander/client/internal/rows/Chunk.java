@@ -91,6 +91,12 @@ public final class Chunk {
         valuesEnd = valuesAt + IntStream.range(from, to).map(all::valueBytes).sum();
     }
 
+    public static List<Chunk> of(ByteString rows) {
+        List<Chunk> chunks = new java.util.ArrayList<>();
+        dev.meander.protocol.WholeAnswer.layers(rows).forEach(layer -> addAll(layer, chunks));
+        return chunks;
+    }
+
     public static void addAll(LayerRows layer, List<Chunk> into) {
         ByteString packs = layer.getPacks();
         Backing backing = new Backing(packs);

@@ -1,0 +1,225 @@
+package dev.meander.client.internal.read;
+
+import dev.meander.client.ClientStage;
+import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.read.OpenGround.Division;
+import dev.meander.client.internal.read.OpenGround.Piece;
+import dev.meander.client.internal.routing.Alarms.Alarm;
+import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.Peer;
+import dev.meander.client.internal.routing.Peers;
+import dev.meander.client.internal.routing.Replicas.Plan;
+import dev.meander.client.internal.routing.Witnesses;
+import dev.meander.client.internal.rows.ArraySpace;
+import dev.meander.client.internal.rows.Chunk;
+import dev.meander.geo.Circle;
+import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Calls;
+import dev.meander.protocol.Claim;
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.FlatReply;
+import dev.meander.protocol.FlatRequest;
+import dev.meander.protocol.WholeAnswer;
+import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The usual search: a circle, or its nearest N, that one healthy server answers whole and in time. It sends the request that a
+ * {@link Query} would send first, and takes only that one outcome. On any other it <em>hands over</em> to a query, which adopts the
+ * request. So the rules for hedges, retries, pages and notes are all there, and cost the usual search nothing.
+ */
+final class PlainSearch implements Calls.FlatReplies {
+    private static final int MAX_RANGES = 8;
+
+    private final Scope scope;
+    private final Cluster cluster;
+    private final SearchSpec search;
+    private final Trace trace;
+    private final Consumer<List<Chunk>> onRows;
+    private final Supplier<Query> otherwise;
+    private final Route route;
+    private final Peer peer;
+    private final Witnesses.Round round;
+    private final long sentNanos;
+    private long call;
+    private @Nullable Alarm alarm;
+
+    /** While it waits for a witness. */
+    private @Nullable WholeAnswer answer;
+
+    /** Takes the reply, once a query has adopted the request. */
+    private @Nullable Consumer<Message> successor;
+
+    private PlainSearch(
+            Scope scope,
+            SearchSpec search,
+            Trace trace,
+            Consumer<List<Chunk>> onRows,
+            Supplier<Query> otherwise,
+            Route route,
+            Peer peer) {
+        this.scope = scope;
+        this.cluster = scope.cluster;
+        this.search = search;
+        this.trace = trace;
+        this.onRows = onRows;
+        this.otherwise = otherwise;
+        this.route = route;
+        this.peer = peer;
+        this.round = cluster.witnesses.round();
+        this.sentNanos = cluster.loop.nanos();
+    }
+
+    /** Either {@code onRows} is given the whole answer, with each name once, or the query that {@code otherwise} makes is run. */
+    static void run(
+            Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
+        if (!start(scope, search, trace, onRows, otherwise)) {
+            otherwise.get().resume();
+        }
+    }
+
+    private static boolean start(
+            Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
+        Cluster cluster = scope.cluster;
+        if (!(search.area instanceof Circle circle)) {
+            return false;
+        }
+        Route route = cluster.map.route(new Key(circle.cell(), 0));
+        if (route == null) {
+            return false;
+        }
+        List<Piece> pieces = List.of();
+        Peer peer;
+        if (search.limit > 0 || NearestQuery.isEverywhere(cluster, route)) {
+            peer = cluster.replicas.best(route, NearestQuery.around(cluster, route, circle), any -> true, List.of());
+        } else {
+            Division division = new OpenGround(circle).divide(circle.covering(), cluster.map, any -> true, MAX_RANGES);
+            pieces = division.pieces();
+            peer = division.whole() ? soleServer(cluster.replicas.plan(pieces, any -> true, List.of())) : null;
+        }
+        return peer != null
+                && peer.relay == null
+                && cluster.mayAsk(route, peer)
+                && new PlainSearch(scope, search, trace, onRows, otherwise, route, peer).send(pieces);
+    }
+
+    private static @Nullable Peer soleServer(Plan<Piece> plan) {
+        return plan.shares().size() == 1 && plan.stranded().isEmpty()
+                ? plan.shares().get(0).peer()
+                : null;
+    }
+
+    private boolean send(List<Piece> pieces) {
+        QueryRequest request = search.request(search.area)
+                .setLimit(search.limit)
+                .setPageBytes(Query.soleReplyBytes(scope.options))
+                .setWindowMicros(FlatRequest.SOLE_WINDOW)
+                .build();
+        boolean witnessed = FlatRequest.isPlain(request) && round.prepare(route, peer, trace.witnesses);
+        for (int i = 0; witnessed && i < pieces.size(); i++) {
+            witnessed = round.prepare(pieces.get(i).route(), peer, trace.witnesses);
+        }
+        if (!witnessed) {
+            return false;
+        }
+        trace.asked(peer, false);
+        trace.visited(route);
+        call = cluster.peers.search(peer, request, sentNanos, scope.options.timeout(), this);
+        Peer warming = cluster.replicas.mirror(route, peer);
+        if (warming != null) {
+            cluster.peers.sendCopy(warming, Message.newBuilder().setQuery(request));
+            trace.copiedTo(warming);
+        }
+        long patience = Math.min(scope.nanosLeft(), GroundRead.firstReviewNanos(cluster, peer));
+        alarm = cluster.alarms.set(sentNanos + patience, this::handOver);
+        return true;
+    }
+
+    @Override
+    public void accept(Message reply) {
+        if (successor == null) {
+            handOver(reply);
+        } else {
+            successor.accept(reply);
+        }
+    }
+
+    @Override
+    public void acceptFlat(FlatReply reply) {
+        if (successor != null || scope.hasEnded() || !(reply instanceof WholeAnswer whole)) {
+            accept(reply.toMessage());
+            return;
+        }
+        Claim claim = whole.claim();
+        long came = cluster.loop.nanos();
+        long bytes = ArraySpace.of(whole.rowGroups().size());
+        if (claim == null || round.isConfirmed(peer, whole.header().causalNanos(), claim)) {
+            take(whole, came, came);
+        } else if (!scope.holdReply(bytes)) {
+            accept(whole.toMessage());
+        } else {
+            answer = whole;
+            round.confirm(peer, whole.header().causalNanos(), claim, trace.witnesses, current -> {
+                scope.releaseReply(bytes);
+                if (successor == null && current && !scope.hasEnded()) {
+                    answer = null;
+                    take(whole, came, cluster.loop.nanos());
+                } else if (successor == null) {
+                    handOver();
+                }
+            });
+        }
+    }
+
+    private void take(WholeAnswer whole, long cameNanos, long confirmedNanos) {
+        List<Chunk> chunks = Chunk.of(whole.rowGroups());
+        if (whole.mayRepeat() && !DistinctRows.areDistinct(chunks)) {
+            accept(whole.toMessage());
+            return;
+        }
+        cancelAlarm();
+        int bytes = whole.rowGroups().size();
+        scope.stages().record(ClientStage.READ_REPLY, cameNanos - sentNanos);
+        scope.stages().record(ClientStage.READ_WITNESS, confirmedNanos - cameNanos);
+        if (Peers.isSmallAnswer(bytes)) {
+            cluster.hedgeDelay.observe(cameNanos - sentNanos > cluster.hedgeDelay.nanos());
+        }
+        cluster.hedges.used(bytes);
+        peer.reportLoad(whole.load());
+        for (int i = 0; i < whole.answered().size(); i++) {
+            Span span = whole.answered().get(i);
+            cluster.outages.served(span);
+            if (!span.equals(route.span())) {
+                cluster.map.routes(span).forEach(trace::visited);
+            }
+        }
+        onRows.accept(chunks);
+    }
+
+    private void handOver() {
+        handOver(answer == null ? null : answer.toMessage());
+    }
+
+    /** {@code reply} is null if none has come yet. */
+    private void handOver(@Nullable Message reply) {
+        cancelAlarm();
+        answer = null;
+        Query query = otherwise.get();
+        successor = query.adopt(new GroundRead.Sent(peer, route, round, sentNanos, call));
+        if (reply != null) {
+            successor.accept(reply);
+        }
+        query.resume();
+    }
+
+    private void cancelAlarm() {
+        if (alarm != null) {
+            alarm.cancel();
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.meander.server.query;
+
+import static dev.meander.server.base.Counters.Event.QUERIES;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Area;
+import dev.meander.geo.Span;
+import dev.meander.index.Found;
+import dev.meander.index.Search;
+import dev.meander.index.Searcher;
+import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.FlatReply;
+import dev.meander.protocol.FlatRequest;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.WholeAnswer;
+import dev.meander.server.base.ClusterTime;
+import dev.meander.server.base.ServerStage;
+import dev.meander.server.base.Services;
+import dev.meander.server.range.Replicas;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.QueryRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the usual search: one whose ground is all here, in memory and leased, and whose rows fit one page. Such an answer
+ * needs no notes, no hints and no wait, so its rows go from the blocks straight into the link's buffer. It takes its leases and
+ * locks as {@link QueryService} does, and leaves every other case to that. For one thread.
+ */
+public final class PlainSearches {
+    private static final Logger LOG = LoggerFactory.getLogger(PlainSearches.class);
+
+    private final Services services;
+    private final Replicas replicas;
+    private final ReadQueue queue;
+    private final ReadLog log;
+    private final Searcher searcher;
+    private final BooleanSupplier shedsCrowd;
+
+    /** {@code shedsCrowd}: whether some range's reads are being refused as they arrive. */
+    PlainSearches(
+            Services services,
+            Replicas replicas,
+            ReadQueue queue,
+            ReadLog log,
+            Searcher searcher,
+            BooleanSupplier shedsCrowd) {
+        this.shedsCrowd = shedsCrowd;
+        this.services = services;
+        this.replicas = replicas;
+        this.queue = queue;
+        this.log = log;
+        this.searcher = searcher;
+    }
+
+    /** Returns the bytes of the rows that it has sent. If that is negative, this is not the usual case, and it has done nothing. */
+    public int answer(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
+        if (!FlatRequest.isPlain(request) || !link.writable() || shedsCrowd.getAsBoolean()) {
+            return -1;
+        }
+        try {
+            return search(request, link, header, arrivedNanos, nowNanos);
+        } catch (IllegalArgumentException invalid) {
+            // The general path finds the same fault, and words the refusal.
+            return -1;
+        } catch (RuntimeException | StackOverflowError bug) {
+            // A read changes nothing, so the server is as sound as before.
+            LOG.error("a plain search failed", bug);
+            return -1;
+        }
+    }
+
+    private int search(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
+        Area area = QueryRules.preparedArea(request);
+        CausalClock clock = services.calls().causalClock();
+        ByteBuffer frame;
+        int rowBytes;
+        long searchedNanos;
+        try (HeldRanges ranges = new HeldRanges(services.layout(), clock, arrivedNanos, false, nowNanos, 0)) {
+            LeasedGround ground = new LeasedGround(replicas, request, area, false, ranges);
+            Found found = searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground);
+            searchedNanos = services.loop().nanos();
+            if (found.pageFull()
+                    || found.gaveUp()
+                    || ground.metGap()
+                    || !ranges.awaited().isEmpty()
+                    || !ranges.isOneInstant(searchedNanos)
+                    || ranges.isAnyInRestore()) {
+                return -1;
+            }
+            rowBytes = found.mostBytes();
+            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, found)
+                    .beginOn(link, rowBytes);
+            found.copyTo(frame);
+            log.add(ranges.held(), area, searchedNanos - nowNanos, rowBytes, false);
+        }
+        link.endFlat(frame);
+        services.counters().count(QUERIES);
+        services.counters().stages.record(ServerStage.READ_QUEUE, nowNanos - arrivedNanos);
+        services.counters().stages.record(ServerStage.READ_SEARCH, searchedNanos - nowNanos);
+        services.counters()
+                .stages
+                .record(ServerStage.READ_ENCODE, services.loop().nanos() - searchedNanos);
+        return rowBytes;
+    }
+
+    private WholeAnswer describe(FlatReply.Header header, HeldRanges ranges, Found found) {
+        ClusterTime.Told time = services.clusterTime().tell();
+        return new WholeAnswer(
+                header,
+                queue.load(),
+                time.millis(),
+                time.isGuessed(),
+                ranges.readAtNanos(),
+                spansOf(ranges.held()),
+                ranges.claim(services.tokens()),
+                found.mayRepeat(),
+                ByteString.EMPTY);
+    }
+
+    /** A whole answer leaves out no match anywhere. So it names whole ranges, which show a grant nothing of their pages. */
+    private static List<Span> spansOf(List<Replica> held) {
+        List<Span> spans = new ArrayList<>(held.size());
+        for (int i = 0; i < held.size(); i++) {
+            spans.add(held.get(i).span());
+        }
+        spans.sort(Comparator.comparing(Span::start));
+        return spans;
+    }
+}

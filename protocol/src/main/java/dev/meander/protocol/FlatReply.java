@@ -1,0 +1,50 @@
+package dev.meander.protocol;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.meander.wire.Message;
+import dev.meander.wire.Warmth;
+import java.nio.ByteBuffer;
+
+/** The usual reply to a {@link FlatRequest}. Any other comes as a {@link Message}. */
+public sealed interface FlatReply extends Flat permits WholeAnswer, Pong {
+    /** What a server says in every reply; see the fields of {@link Message}. It follows the kind. */
+    record Header(long call, long cluster, int version, Warmth warmth, int queuedMs, long clock, long causalNanos) {
+        /** With the kind. */
+        static final int BYTES = 40;
+
+        static Header read(ByteBuffer in) {
+            Warmth warmth = requireNonNullElse(Warmth.forNumber(in.get()), Warmth.COLD);
+            int version = in.getChar();
+            int queuedMs = in.getInt();
+            return new Header(in.getLong(), in.getLong(), version, warmth, queuedMs, in.getLong(), in.getLong());
+        }
+
+        public Header withCausalNanos(long later) {
+            return new Header(call, cluster, version, warmth, queuedMs, clock, later);
+        }
+
+        void write(byte kind, ByteBuffer out) {
+            out.put(kind).put((byte) warmth.getNumber()).putChar((char) version).putInt(queuedMs);
+            out.putLong(call).putLong(cluster).putLong(clock).putLong(causalNanos);
+        }
+
+        Message.Builder toMessage() {
+            return Message.newBuilder()
+                    .setCall(call)
+                    .setCluster(cluster)
+                    .setVersion(version)
+                    .setWarmth(warmth)
+                    .setQueuedMs(queuedMs)
+                    .setClock(clock)
+                    .setCausalNanos(causalNanos);
+        }
+    }
+
+    Header header();
+
+    @Override
+    default long call() {
+        return header().call();
+    }
+}
