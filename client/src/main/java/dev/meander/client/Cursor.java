@@ -6,6 +6,8 @@ import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
 import dev.meander.geo.Circle;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks an answer. Starts before the first item. Only {@link #id}, {@link #value}, {@link #fields} and {@link #item} allocate for each
- * item, and {@link #bytes} where values have hundreds of bytes.
+ * item, and {@link #bytes} where values have thousands of bytes.
  */
 public final class Cursor {
+    private static final int COPIES_BYTES = 4 << 10;
+
     private final List<Chunk> chunks;
     /** The items in order, for a sorted answer; the chunks are then not used. */
     private final @Nullable List<Row> order;
@@ -24,14 +28,22 @@ public final class Cursor {
     private final Circle centre;
     private final long readMillis;
     private int nextIndex;
-    private int leftInChunk;
     private @Nullable Chunk chunk;
-    private int row;
-    private int tailAt;
-    private int valueAt;
+    private RowGroup rows = new RowGroup();
 
-    /** This item's id and value, if they have been asked for and its chunk is bulky. */
-    private byte @Nullable [] copy;
+    // Where the current item is in its chunk.
+    private int headAt;
+    private int valueAt;
+    private int valueBytes;
+    private int attributesAt;
+    private int attributeBytes;
+
+    /** For {@link #bytes}, the ids and values of items whose UUIDs came packed. Nothing in it is ever overwritten. */
+    private byte[] copies = {};
+
+    private int copiesEnd;
+    /** Where the current item is in those, or -1. */
+    private int copyAt;
 
     Cursor(List<Chunk> chunks, @Nullable List<Row> order, Circle centre, long readMillis) {
         this.readMillis = readMillis;
@@ -42,30 +54,22 @@ public final class Cursor {
 
     /** Moves to the next item; false when there is none. */
     public boolean next() {
-        copy = null;
-        if (leftInChunk > 0) {
-            leftInChunk--;
-            tailAt += chunk().tailBytes(row);
-            valueAt += valueLength();
-            row++;
-            return true;
+        copyAt = -1;
+        if (order != null) {
+            return nextInOrder(order);
         }
-        if (nextIndex == (order == null ? chunks.size() : order.size())) {
-            return false;
-        }
-        if (order == null) {
+        while (!rows.next()) {
+            if (nextIndex == chunks.size()) {
+                return false;
+            }
             chunk = chunks.get(nextIndex++);
-            leftInChunk = chunk.count - 1;
-            row = 0;
-            tailAt = chunk.tailsAt;
-            valueAt = chunk.valuesAt;
-        } else {
-            Row next = order.get(nextIndex++);
-            chunk = next.chunk;
-            row = next.row;
-            tailAt = next.tailAt;
-            valueAt = next.valueAt;
+            rows = chunk.rows();
         }
+        headAt = rows.headAt();
+        valueAt = rows.valueAt();
+        valueBytes = rows.valueBytes();
+        attributesAt = rows.attributesAt();
+        attributeBytes = rows.attributeBytes();
         return true;
     }
 
@@ -74,15 +78,15 @@ public final class Cursor {
     }
 
     public double lat() {
-        return chunk().lat(row);
+        return Rows.lat(chunk().bytes, headAt);
     }
 
     public double lon() {
-        return chunk().lon(row);
+        return Rows.lon(chunk().bytes, headAt);
     }
 
     public long version() {
-        return chunk().version(row);
+        return Rows.version(chunk().bytes, headAt);
     }
 
     public double distanceMeters() {
@@ -91,56 +95,80 @@ public final class Cursor {
 
     /** The array that holds this item's id (UTF-8) and value, not to be changed. It differs from item to item. */
     public byte[] bytes() {
-        if (!chunk().isBulky()) {
-            return chunk().whole();
-        }
-        if (copy == null) {
-            copy = chunk().idAndValue(row, tailAt, valueAt);
-        }
-        return copy;
+        return isCopied() ? copies : chunk().bytes;
     }
 
     public int idOffset() {
-        return chunk().isBulky() ? 0 : chunk().idInWhole(row, tailAt);
+        return isCopied() ? copyAt : headAt + Rows.HEADER_BYTES;
     }
 
     public int idLength() {
-        return chunk().idBytes(row);
+        return Rows.idBytes(chunk().bytes, headAt);
     }
 
     public int valueOffset() {
-        return chunk().isBulky() ? idLength() : chunk().valueInWhole(valueAt);
+        return isCopied() ? copyAt + idLength() : valueAt;
     }
 
     public int valueLength() {
-        return chunk().valueBytes(row);
+        return valueBytes;
     }
 
     /** What its fields take in memory. */
     public int fieldBytes() {
-        return chunk().attributesAt(row + 1) - chunk().attributesAt(row);
+        return attributeBytes;
     }
 
     public String id() {
-        return new String(chunk().id(row, tailAt), UTF_8);
+        return new String(Rows.id(chunk().bytes, headAt), UTF_8);
     }
 
     public byte[] value() {
-        return Arrays.copyOfRange(chunk().bytes, valueAt, valueAt + valueLength());
+        return Arrays.copyOfRange(chunk().bytes, valueAt, valueAt + valueBytes);
     }
 
     /** As in {@link Item}. */
     public Map<String, Object> fields() {
-        return Attributes.fields(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1));
+        return Attributes.fields(chunk().bytes, attributesAt, attributesAt + attributeBytes);
     }
 
     /** As in {@link Item}. */
     public @Nullable Duration timeLeft() {
-        return Attributes.timeLeft(chunk().bytes, chunk().attributesAt(row), chunk().attributesAt(row + 1), readMillis);
+        return Attributes.timeLeft(chunk().bytes, attributesAt, attributesAt + attributeBytes, readMillis);
     }
 
     public Item item() {
         return new Item(layer(), id(), lat(), lon(), value(), version(), fields(), timeLeft());
+    }
+
+    private boolean nextInOrder(List<Row> sorted) {
+        if (nextIndex == sorted.size()) {
+            return false;
+        }
+        Row next = sorted.get(nextIndex++);
+        chunk = next.chunk;
+        headAt = next.headAt;
+        valueAt = next.valueAt;
+        valueBytes = next.valueBytes;
+        attributesAt = next.attributesAt;
+        attributeBytes = next.attributeBytes;
+        return true;
+    }
+
+    /** Copies the item first, if its id is not there as text. */
+    private boolean isCopied() {
+        if (copyAt < 0 && Rows.hasPackedUuid(chunk().bytes, headAt)) {
+            int needed = idLength() + valueBytes;
+            if (copiesEnd + needed > copies.length) {
+                copies = new byte[Math.max(needed, COPIES_BYTES)];
+                copiesEnd = 0;
+            }
+            copyAt = copiesEnd;
+            copiesEnd += needed;
+            int valueTo = Rows.copyId(chunk().bytes, headAt, copies, copyAt);
+            System.arraycopy(chunk().bytes, valueAt, copies, valueTo, valueBytes);
+        }
+        return copyAt >= 0;
     }
 
     private Chunk chunk() {

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.geo.Circle;
+import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.WireItem;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,19 +23,27 @@ class ChunkTest {
     private static final long[] VERSIONS = {1, 255, 1L << 50, Long.MAX_VALUE, Long.MIN_VALUE, -1};
 
     @Test
-    void everyBitOfEveryItemComesBackFromAnyPartOfAPack() {
+    void everyBitOfEveryItemComesBackFromAnyPartOfAGroup() {
         for (int seed = 0; seed < 3000; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             List<WireItem> items = items(random);
             QueryReply.Builder reply = QueryReply.newBuilder();
             FakeStore.addRows(reply, items, true);
-            List<Chunk> chunks = new ArrayList<>();
-            Chunk.addAll(reply.getLayers(0), chunks);
-            int from = random.nextInt(chunks.get(0).count);
-            int to = random.nextInt(from, chunks.get(0).count) + 1;
+            List<Chunk> chunks = Chunk.of((seed % 2 == 0 ? reply : Version4Rows.toPacks(reply)).build());
+            BitSet leftOut = BitSet.valueOf(new long[] {random.nextLong() & random.nextLong()})
+                    .get(0, items.size());
+            List<Chunk> pieces = new ArrayList<>();
+            List<Chunk> rest = new ArrayList<>();
+            chunks.get(0).addPieces(random.nextInt(1, 20), pieces);
+            chunks.get(0).addWithout(leftOut, rest);
 
             assertThat(read(chunks)).as("seed %d", seed).isEqualTo(items);
-            assertThat(read(List.of(new Chunk(chunks.get(0), from, to)))).isEqualTo(items.subList(from, to));
+            assertThat(read(pieces)).isEqualTo(items);
+            assertThat(read(rest))
+                    .isEqualTo(IntStream.range(0, items.size())
+                            .filter(i -> !leftOut.get(i))
+                            .mapToObj(items::get)
+                            .toList());
         }
     }
 
@@ -46,6 +58,7 @@ class ChunkTest {
         List<WireItem> items = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             String id = prefix + random.nextInt(3) + "t".repeat(random.nextInt(longestTail));
+            id = random.nextInt(3) == 0 ? prefix + new UUID(random.nextLong(), i) : id;
             items.add(WireItem.newBuilder()
                     .setName(FakeStore.name("layer", id).toWire())
                     .setLat(Double.longBitsToDouble(lats[i]))

@@ -2,10 +2,10 @@ package dev.meander.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.meander.client.internal.read.Found;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Area;
 import dev.meander.geo.Box;
 import dev.meander.geo.Circle;
@@ -15,13 +15,11 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Loop;
-import dev.meander.protocol.Packer;
-import dev.meander.protocol.Packs;
+import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.RowPage;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Fetched;
-import dev.meander.wire.LayerRows;
 import dev.meander.wire.LayerTotal;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.Note;
@@ -258,7 +256,7 @@ final class FakeStore {
                         .toList(),
                 false);
         List<Chunk> chunks = new ArrayList<>();
-        Chunk.addAll(reply.getLayers(0), chunks);
+        Chunk.of(reply.build()).get(0).addPieces(SeenNames.MAX_ROWS, chunks);
         return chunks;
     }
 
@@ -269,13 +267,7 @@ final class FakeStore {
             layers.computeIfAbsent(name.layer(), layer -> new ArrayList<>())
                     .add(Chunk.stored(name, item, values, true));
         }
-        layers.forEach((layer, rows) -> {
-            ByteString.Output out = ByteString.newOutput();
-            for (List<byte[]> pack : Lists.partition(rows, Packs.MAX_ROWS)) {
-                byte[] bytes = Packer.pack(pack);
-                out.write(bytes, 0, bytes.length);
-            }
-            reply.addLayers(LayerRows.newBuilder().setLayer(layer).setPacks(out.toByteString()));
-        });
+        layers.forEach((layer, rows) ->
+                reply.setRowGroups(reply.getRowGroups().concat(ByteString.copyFrom(RowGroup.of(layer, rows)))));
     }
 }

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.FetchReply;
@@ -192,8 +194,9 @@ class MovingItemsTest {
         for (Search search : List.of(BOTH, BOTH.nearest(5))) {
             cluster.server(1).once(QUERY, (request, serve) -> {
                 Message.Builder reply = serve.get();
+                ByteString rows = reply.getQueryReply().getRowGroups();
                 reply.getQueryReplyBuilder()
-                        .addLayers(reply.getQueryReply().getLayers(0))
+                        .setRowGroups(rows.concat(rows))
                         .setMayRepeat(true);
                 return reply;
             });

@@ -36,13 +36,12 @@ final class AreaSearch {
     private long byteLimit;
     private int workLimit;
 
-    AreaSearch(
-            Area area, Selection selection, Collection<String> layerNames, int pageBytes, Hits hits, SpanSet answered) {
-        this.area = area;
-        this.selection = selection;
-        this.sieve = Sieve.of(area);
-        this.layerNames = layerNames;
-        this.pageBytes = pageBytes;
+    AreaSearch(Search search, Kernels kernels, Hits hits, SpanSet answered) {
+        this.area = search.area();
+        this.selection = Selection.of(search, kernels);
+        this.sieve = Sieve.of(area, kernels);
+        this.layerNames = search.layers();
+        this.pageBytes = search.pageBytes();
         this.enoughBytes = pageBytes - Math.min(Block.MAX_BYTES, pageBytes / 4);
         this.hits = hits;
         this.answered = answered;
@@ -126,7 +125,7 @@ final class AreaSearch {
             held |= sieve.holds(branch.boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
         }
         // A block that is taken whole is not read until it is copied.
-        Prefetch.nodes(branch.children, met, held, true);
+        Prefetch.nodes(branch.children, met, held);
         if (selection.hasFilter()) {
             Prefetch.attributes(branch.children, met);
         }

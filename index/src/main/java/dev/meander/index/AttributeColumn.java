@@ -1,23 +1,26 @@
 package dev.meander.index;
 
-import static dev.meander.protocol.Packs.END_BYTES;
-
 import dev.meander.protocol.Filter;
-import dev.meander.protocol.Packs;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The attributes of a block's rows, in an array of their own, so that a filter reads a few consecutive cache lines and
- * no values. They are laid out as in {@link Packs}: where each row's end, then all of them. A block whose rows have none
+ * no values. It has where each row's end, and then all of them. A block whose rows have none
  * has null for its column. Methods take the number of rows that the column has before the call.
  */
 final class AttributeColumn {
+    private static final int END_BYTES = Character.BYTES;
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
     private AttributeColumn() {}
 
     /** The attributes of the rows before this one. */
     static int offset(byte @Nullable [] column, int row) {
-        return column == null ? 0 : Packs.attributeOffset(column, 0, row);
+        return column == null || row == 0 ? 0 : (char) CHAR.get(column, END_BYTES * (row - 1));
     }
 
     /** Where a row's attributes start in the array. */
@@ -61,7 +64,7 @@ final class AttributeColumn {
         System.arraycopy(grown, at, grown, at + END_BYTES + to - from, used - at);
         System.arraycopy(grown, END_BYTES * row, grown, END_BYTES * (row + 1), at - END_BYTES * row);
         System.arraycopy(source, from, grown, at + END_BYTES, to - from);
-        Packs.putAttributeEnd(grown, 0, row, offset);
+        setEnd(grown, row, offset);
         addToEnds(grown, row, size + 1, to - from);
         return grown;
     }
@@ -83,25 +86,6 @@ final class AttributeColumn {
         return resized(column, used - END_BYTES - bytes, used - END_BYTES - bytes);
     }
 
-    /** Writes the column of a set of rows into a pack, and returns where it ends. */
-    static int copy(byte[] column, int size, long rows, byte[] into, int start) {
-        int first = start + END_BYTES * Long.bitCount(rows);
-        int at = first;
-        int copied = 0;
-        for (long rest = rows; rest != 0; rest = RowSets.laterRuns(rest)) {
-            int from = RowSets.runStart(rest);
-            int to = RowSets.runEnd(rest);
-            int shift = at - first - offset(column, from);
-            for (int row = from; row < to; row++) {
-                Packs.putAttributeEnd(into, start, copied++, offset(column, row + 1) + shift);
-            }
-            int bytes = offset(column, to) - offset(column, from);
-            System.arraycopy(column, start(column, size, from), into, at, bytes);
-            at += bytes;
-        }
-        return at;
-    }
-
     /** A new column of the first so many rows of one, and then the rows of another from {@code from} on. */
     static byte @Nullable [] join(
             byte @Nullable [] one, int size, int count, byte @Nullable [] other, int otherSize, int from) {
@@ -116,7 +100,7 @@ final class AttributeColumn {
             int end = row < count
                     ? offset(one, row + 1)
                     : bytes + offset(other, from + row - count + 1) - offset(other, from);
-            Packs.putAttributeEnd(joined, 0, row, end);
+            setEnd(joined, row, end);
         }
         if (one != null) {
             System.arraycopy(one, END_BYTES * size, joined, END_BYTES * rows, bytes);
@@ -142,9 +126,13 @@ final class AttributeColumn {
         return array;
     }
 
+    private static void setEnd(byte[] column, int row, int end) {
+        CHAR.set(column, END_BYTES * row, (char) end);
+    }
+
     private static void addToEnds(byte[] column, int from, int to, int bytes) {
         for (int row = from; row < to; row++) {
-            Packs.putAttributeEnd(column, 0, row, offset(column, row + 1) + bytes);
+            setEnd(column, row, offset(column, row + 1) + bytes);
         }
     }
 }

@@ -3,8 +3,6 @@ package dev.meander.index;
 import static dev.meander.index.RowSets.first;
 
 import dev.meander.geo.Key;
-import dev.meander.protocol.IdHash;
-import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Hashes are not kept, since only ties need them.
  */
 final class Block extends Columns {
-    static final int MAX_ROWS = Packs.MAX_ROWS;
-    /** Bounds what a write shifts. A larger row has a block to itself. */
+    static final int MAX_ROWS = Long.SIZE;
+    /** Bounds what laying it out anew copies. A larger row has a block to itself. */
     static final int MAX_BYTES = 16 << 10;
 
     /** In the units of {@link Sieve#work}: testing every row against a filter. */
     static final int FILTER_WORK = 4;
 
-    private static final int OBJECT_BYTES = 56;
+    private static final int OBJECT_BYTES = 112;
 
     /** The rows that are on exactly the position of the row before. */
     long repeats;
@@ -42,9 +40,9 @@ final class Block extends Columns {
         return hasher.of(this, row);
     }
 
-    /** Cheaper than the key's hash, for finding repeats. The scratch must have room for any id. */
-    long idHash(int row, byte[] scratch) {
-        return IdHash.of(scratch, 0, copyId(row, scratch, 0));
+    /** Cheaper than the key's hash, for finding repeats. */
+    long idHash(int row) {
+        return Rows.idHash(data, headAt(row));
     }
 
     /** The first row after this one that is on another position. */
@@ -66,15 +64,13 @@ final class Block extends Columns {
         return compareId(row, id, 0, id.length);
     }
 
-    /** What the attributes of these rows add to their pack. */
-    int attributePackBytes(long rows) {
-        int bytes = attributes == null ? 0 : AttributeColumn.bytes(attributes, rows);
-        return bytes == 0 ? 0 : Packs.END_BYTES * Long.bitCount(rows) + bytes;
+    int attributeBytes(long rows) {
+        return attributes == null ? 0 : AttributeColumn.bytes(attributes, rows);
     }
 
     /** In the stored layout of {@link Rows}. */
     byte[] copy(int row) {
-        int bytes = attributeBytes(row);
+        int bytes = attributeBytesOf(row);
         byte[] whole = copy(row, bytes);
         if (attributes != null) {
             System.arraycopy(
@@ -83,10 +79,10 @@ final class Block extends Columns {
         return whole;
     }
 
-    @Override
+    /** Replaces a row if the new one has the same sizes and position. */
     boolean overwrite(int at, byte[] row) {
         int bytes = row.length - Rows.attributesAt(row);
-        if (attributeBytes(at) != bytes || !super.overwrite(at, row)) {
+        if (attributeBytesOf(at) != bytes || !overwrite(at, row, 0)) {
             return false;
         }
         if (attributes != null) {
@@ -98,16 +94,16 @@ final class Block extends Columns {
     }
 
     boolean hasRoom(byte[] row) {
-        return canHold(size + 1, bytes() + row.length - Rows.HEADER_BYTES, allIdBytes() + Rows.idBytes(row, 0));
+        return canHold(size + 1, bytes() + row.length - Rows.HEADER_BYTES);
     }
 
     /** Any one row fits, whatever this says. */
-    static boolean canHold(int rows, long bytes, int idBytes) {
-        return rows <= MAX_ROWS && mostBytes(rows, bytes) <= MAX_BYTES && idBytes <= MAX_ID_BYTES;
+    static boolean canHold(int rows, long bytes) {
+        return rows <= MAX_ROWS && mostBytes(rows, bytes) <= MAX_BYTES;
     }
 
-    void setRows(Unpacked rows, byte[] values, int valueBytes, byte @Nullable [] attributeColumn) {
-        setRows(rows, values, valueBytes);
+    /** After {@link #setRows}. */
+    void finishLoading(byte @Nullable [] attributeColumn) {
         attributes = attributeColumn;
         sketch = Sketches.of(attributes, size);
         for (int row = 1; row < size; row++) {
@@ -117,7 +113,7 @@ final class Block extends Columns {
 
     void insert(int at, long cell, byte[] row) {
         attributes = AttributeColumn.insert(attributes, size, at, row, Rows.attributesAt(row), row.length);
-        add(at, cell, row);
+        add(at, cell, row, 0);
         addToSketch(at);
         repeats = (repeats & first(at)) | (repeats & ~first(at)) << 1;
         markRepeat(at);
@@ -162,8 +158,7 @@ final class Block extends Columns {
     boolean absorb(Node sibling) {
         Block next = (Block) sibling;
         if (size + next.size > MAX_ROWS * 7 / 8
-                || mostBytes(size + next.size, bytes() + next.bytes()) > MAX_BYTES * 7 / 8
-                || allIdBytes() + next.allIdBytes() > MAX_ID_BYTES * 7 / 8) {
+                || mostBytes(size + next.size, bytes() + next.bytes()) > MAX_BYTES * 7 / 8) {
             return false;
         }
         takeRows(next, 0);
@@ -171,13 +166,10 @@ final class Block extends Columns {
     }
 
     @Override
-    void measure(double[] boxes, int slot) {
-        Boxes.clear(boxes, slot);
-        Packs.Field lats = lats();
-        Packs.Field lons = lons();
-        for (int row = 0; row < size; row = pileEnd(row)) {
-            Boxes.include(boxes, slot, lats.degrees(data, headerAt(row)), lons.degrees(data, headerAt(row)));
-        }
+    Block snapshot() {
+        Block copy = new Block(hasher);
+        copy.share(this);
+        return copy;
     }
 
     @Override
@@ -226,7 +218,7 @@ final class Block extends Columns {
         return compareId(row, probe.name(), probe.idOffset(), probe.name().length);
     }
 
-    private int attributeBytes(int row) {
+    int attributeBytesOf(int row) {
         return AttributeColumn.offset(attributes, row + 1) - AttributeColumn.offset(attributes, row);
     }
 

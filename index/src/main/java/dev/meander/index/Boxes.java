@@ -9,6 +9,10 @@ final class Boxes {
 
     private Boxes() {}
 
+    static double[] create(int slots) {
+        return new double[WIDTH * slots];
+    }
+
     static double south(double[] boxes, int slot) {
         return boxes[WIDTH * slot];
     }

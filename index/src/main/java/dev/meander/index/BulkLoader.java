@@ -7,10 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Makes an index of rows that come in key order. It gives the blocks that puts would, but packs each only once. */
+/** Makes an index of rows that come in key order. It lays out each block only once. */
 public final class BulkLoader {
     /** A tree of one row takes at least this. */
     private static final int LEAST_TREE_BYTES = 900;
+
+    /** A move arrives before it departs, and would cut a full block in two. */
+    private static final int BLOCK_ROWS = Integer.getInteger("loadRows", Block.MAX_ROWS - 4);
 
     private final Map<String, Tail> tails = new LinkedHashMap<>();
 
@@ -41,8 +44,8 @@ public final class BulkLoader {
     public GroundIndex build() {
         GroundIndex index = new GroundIndex();
         for (Tail tail : tails.values()) {
-            long lastCell = tail.rows.cells[tail.rows.size - 1];
-            tail.pack();
+            long lastCell = tail.cells[tail.size - 1];
+            tail.endBlock();
             index.add(tail.layer, lastCell);
         }
         tails.clear();
@@ -50,11 +53,14 @@ public final class BulkLoader {
         return index;
     }
 
-    /** The rows of a layer's next block. */
+    /** The rows of a layer's next block. Its arrays grow, since a range may have thousands of layers of one row. */
     private final class Tail {
         final Layer layer;
         final byte[] prefix;
-        final Unpacked rows = new Unpacked(0, 0);
+        int size;
+        long[] cells = new long[1];
+        byte[] heads = {};
+        int headBytes;
         byte[] values = {};
         int valueBytes;
         byte @Nullable [] attributes;
@@ -69,30 +75,38 @@ public final class BulkLoader {
         }
 
         void add(long cell, byte[] row, int at, int end) {
-            int idBytes = Rows.idBytes(row, at);
             int added = end - at - Rows.HEADER_BYTES;
-            if (rows.size > 0 && !Block.canHold(rows.size + 1, bytes + added, rows.idBytes() + idBytes)) {
-                pack();
+            if (size == BLOCK_ROWS || (size > 0 && !Block.canHold(size + 1, bytes + added))) {
+                endBlock();
             }
-            int valueAt = at + Rows.HEADER_BYTES + idBytes;
-            int length = Rows.valueBytes(row, at);
-            if (valueBytes + length > values.length) {
-                values = Arrays.copyOf(values, 2 * valueBytes + length);
+            int head = Rows.headBytes(row, at);
+            int value = Rows.valueBytes(row, at);
+            if (size == cells.length) {
+                cells = Arrays.copyOf(cells, 2 * size);
             }
-            System.arraycopy(row, valueAt, values, valueBytes, length);
-            valueBytes += length;
-            attributes = AttributeColumn.insert(attributes, rows.size, rows.size, row, valueAt + length, end);
-            rows.add(cell, row, at);
+            if (headBytes + head > heads.length) {
+                heads = Arrays.copyOf(heads, 2 * headBytes + head);
+            }
+            if (valueBytes + value > values.length) {
+                values = Arrays.copyOf(values, 2 * valueBytes + value);
+            }
+            headBytes = Rows.packHead(row, at, heads, headBytes);
+            System.arraycopy(row, at + head, values, valueBytes, value);
+            valueBytes += value;
+            attributes = AttributeColumn.insert(attributes, size, size, row, at + head + value, end);
+            cells[size++] = cell;
             bytes += added;
             memoryBytes += added;
         }
 
-        void pack() {
+        void endBlock() {
             Block block = new Block(layer.hasher);
-            block.setRows(rows, values, valueBytes, attributes);
+            block.setRows(size, cells, heads, headBytes, values, valueBytes);
+            block.finishLoading(attributes);
             layer.append(block);
             memoryBytes += block.memoryBytes() - bytes;
-            rows.clear();
+            size = 0;
+            headBytes = 0;
             valueBytes = 0;
             attributes = null;
             bytes = 0;

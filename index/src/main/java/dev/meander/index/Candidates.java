@@ -1,130 +1,229 @@
 package dev.meander.index;
 
 import dev.meander.geo.Circle;
-import dev.meander.protocol.ItemName;
+import java.util.Arrays;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that may yet be among the nearest N. They gather by their {@link Ruler} scores, and now and then a selection
- * cuts them down to exactly the nearest N so far. Only rows that score about as the Nth does are ever measured exactly.
+ * The rows that may yet be among the nearest N. They gather by their {@link Ruler} scores. N rows are no farther than the
+ * Nth score, so now and then all are dropped that are surely beyond it. That usually leaves just N. If it leaves more, those
+ * that score about as the Nth does are measured exactly, and no others ever are.
+ *
+ * <p>One of these serves all searches of a thread.
  */
 final class Candidates {
-    private static final int REPEAT_SCORE = Integer.MAX_VALUE;
+    private static final int REPEAT_SCORE = Float.floatToRawIntBits(Float.MAX_VALUE);
 
-    private final Circle circle;
-    private final Ruler ruler;
-    private final int limit;
+    private final int[] blockScores = new int[Block.MAX_ROWS + Kernels.PADDING];
+
+    // For each row its score, and its hit times 64 plus its number there.
+    private int[] scores = new int[1024];
+    private int[] places = new int[1024];
+    private int size;
+
+    /** By hit: see {@link Ruler#doubt}. */
+    private float[] doubts = new float[64];
+
+    private Circle circle = new Circle(0, 0, 0);
+    private Kernels kernels = new PlainKernels();
+    private int limit;
 
     /** The candidates' blocks. Their rows are chosen only at the {@link #finish}. */
-    private final Hits hits;
+    private Hits hits = Hits.NONE;
 
-    /** Numbered by hit and row. */
-    private final Scored rows;
-
-    /** As of the last {@link #trim}: how many there were, and the Nth, if any. */
+    /** How many there were after the last {@link #trim}. */
     private int trimmed;
 
+    /** Whether they are exactly the first N names so far, or all that there are in the circle. */
+    private boolean exact;
+
+    private double reachMeters;
+
+    /** The Nth row when they were last measured. No row of the answer comes after it. */
     private @Nullable Pile last;
-    private int reachScore;
 
     private @Nullable GroundIndex firstIndex;
     private boolean mayRepeat;
 
-    Candidates(Circle circle, Ruler ruler, int limit, Hits hits, Scored scratch) {
-        this.circle = circle;
-        this.ruler = ruler;
-        this.limit = limit;
-        this.hits = hits;
-        this.rows = scratch;
-        reachScore = Ruler.mostScore(circle.radiusMeters());
-        scratch.truncate(0);
+    void begin(Circle around, int most, Kernels loops, Hits chosen) {
+        circle = around;
+        limit = most;
+        kernels = loops;
+        end();
+        hits = chosen;
+        size = 0;
+        trimmed = 0;
+        exact = true;
+        reachMeters = around.radiusMeters();
+        mayRepeat = false;
+    }
+
+    /** Lets go of the search's blocks, which would otherwise outlive their range. */
+    void end() {
+        last = null;
+        firstIndex = null;
+        hits = Hits.NONE;
     }
 
     /** No row of the answer is farther. */
     double reachMeters() {
-        return last == null ? circle.radiusMeters() : last.meters;
-    }
-
-    int reachScore() {
-        return reachScore;
+        return reachMeters;
     }
 
     /** How many more it takes to reach the limit. */
     int lacking() {
-        return Math.max(0, limit - rows.size());
+        return Math.max(0, limit - size);
     }
 
     int countUpTo(int score) {
-        return rows.partition(0, rows.size(), score);
+        int count = 0;
+        for (int at = 0; at < size; at++) {
+            count += scores[at] <= score ? 1 : 0;
+        }
+        return count;
     }
 
     /** Whether all rows of a child whose box is a point come after the answer. Scores cannot tell, as they may tie. */
     boolean precede(Branch branch, int slot) {
         double meters = circle.distanceMeters(Boxes.south(branch.boxes, slot), Boxes.west(branch.boxes, slot));
-        return meters > reachMeters()
+        return meters > reachMeters
                 || (last != null && meters == last.meters && last.key().isBefore(branch.key(slot)));
     }
 
-    /** Takes those of the chosen rows of the branch's block that are within reach. */
-    void add(Source source, Branch branch, int slot, long chosen) {
-        int before = rows.size();
-        rows.addUpTo(reachScore, ruler.scoreRows(branch, slot, chosen), chosen, hits.size * Block.MAX_ROWS);
-        if (rows.size() > before) {
-            hits.append(source.layer(), (Block) branch.children[slot]);
-            firstIndex = firstIndex == null ? source.index() : firstIndex;
-            mayRepeat |= source.index() != firstIndex || firstIndex.mayRepeat();
+    /** Takes those of the chosen rows of the branch's block that may be within reach. */
+    void add(Source source, Ruler ruler, Branch branch, int slot, long chosen) {
+        long near = ruler.scoreRows(branch, slot, chosen, reachMeters, blockScores);
+        if (near == 0) {
+            return;
         }
+        if (size + Block.MAX_ROWS + Kernels.PADDING > scores.length) {
+            scores = Arrays.copyOf(scores, 2 * scores.length);
+            places = Arrays.copyOf(places, scores.length);
+        }
+        if (hits.size == doubts.length) {
+            doubts = Arrays.copyOf(doubts, 2 * hits.size);
+        }
+        int end = size;
+        int firstPlace = hits.size * Block.MAX_ROWS;
+        for (; near != 0; near &= near - 1, end++) {
+            int row = Long.numberOfTrailingZeros(near);
+            scores[end] = blockScores[row];
+            places[end] = firstPlace + row;
+        }
+        size = end;
+        exact = false;
+        doubts[hits.size] = (float) ruler.doubt();
+        hits.append(source.layer(), (Block) branch.children[slot]);
+        firstIndex = firstIndex == null ? source.index() : firstIndex;
+        mayRepeat |= source.index() != firstIndex || firstIndex.mayRepeat();
     }
 
     /** Trims if the shorter reach is likely to repay it. */
     void trimIfMany() {
-        if (rows.size() >= (last == null ? limit : limit + limit / 4)) {
+        if (size >= (trimmed < limit ? limit : trimmed + limit / 4)) {
             trim();
         }
     }
 
-    /** Keeps exactly the first N names in the circle, each with its nearest row. */
+    /** Shortens the reach to the Nth score, and drops what is beyond it. */
     void trim() {
-        if (rows.size() == trimmed) {
+        if (size == trimmed) {
             return;
         }
-        int nth;
+        double nth;
         do {
-            nth = reachScore;
-            if (rows.size() >= limit) {
-                rows.select(limit - 1);
-                nth = Math.min(nth, rows.score(limit - 1));
-            }
-        } while (mayRepeat && markRepeats(countUpTo(nth + 2 * Ruler.ERROR)));
-        int end = countUpTo(nth + 2 * Ruler.ERROR);
-        int sure = rows.partition(0, end, nth - 2 * Ruler.ERROR - 1);
-        PriorityQueue<Pile> doubtful = measure(sure, end);
-        rows.truncate(sure);
-        while (rows.size() < limit && !doubtful.isEmpty()) {
-            takeFirst(doubtful);
+            nth = size < limit
+                    ? reachMeters
+                    : Math.min(reachMeters, Ruler.meters(kernels.select(scores, size, limit - 1)));
+        } while (mayRepeat && markRepeats(nth));
+        reachMeters = nth;
+        keepWithinReach();
+        trimmed = size;
+        if (size >= limit + Block.MAX_ROWS / 2) {
+            // A pile, of which no more need be read once it is known where the answer ends in it.
+            settle();
         }
-        trimmed = rows.size();
     }
 
-    /** After a last {@link #trim}. */
+    /** Chooses the rows of the answer, after a last {@link #trim}. */
     void finish() {
-        long[] chosen = byHit(0, rows.size());
-        for (int hit = 0; hit < chosen.length; hit++) {
-            hits.choose(hit, chosen[hit]);
+        if (!exact && (size > limit || reachMeters == circle.radiusMeters())) {
+            settle();
         }
+        for (int at = 0; at < size; at++) {
+            hits.rows[hit(at)] |= 1L << row(at);
+        }
+        hits.weigh();
     }
 
-    /** Those of these candidates that are in the circle. */
-    private PriorityQueue<Pile> measure(int from, int to) {
+    /** After the {@link #finish}: the distance of the Nth row if there is one, and otherwise the circle's radius. */
+    double lastMeters() {
+        if (size < limit) {
+            return circle.radiusMeters();
+        }
+        int highest = 0;
+        for (int at = 1; at < size; at++) {
+            highest = scores[at] > scores[highest] ? at : highest;
+        }
+        double meters = exact && last != null ? last.meters : meters(highest);
+        for (int at = 0; at < size && !exact; at++) {
+            meters = at != highest && Ruler.meters(scores[at]) > meters ? Math.max(meters, meters(at)) : meters;
+        }
+        return meters;
+    }
+
+    private void keepWithinReach() {
+        float reach = (float) Ruler.meters(Ruler.score(Math.min(reachMeters, Float.MAX_VALUE / 2)));
+        int kept = 0;
+        for (int at = 0; at < size; at++) {
+            int score = scores[at];
+            int place = places[at];
+            scores[kept] = score;
+            places[kept] = place;
+            kept += (score - Float.floatToRawIntBits(reach + doubts[place / Block.MAX_ROWS]) - 1) >>> 31;
+        }
+        size = kept;
+    }
+
+    /** Keeps exactly the first N names in the circle. */
+    private void settle() {
+        float doubt = 0;
+        for (int at = 0; at < size; at++) {
+            doubt = doubts[hit(at)] > doubt ? doubts[hit(at)] : doubt;
+        }
+        // Fewer than N rows score below the Nth, and only those can be nearer than that less the doubt.
+        int mostSure = Ruler.score(reachMeters - doubt) - 2;
+        long[] doubtful = new long[hits.size];
+        int sure = 0;
+        for (int at = 0; at < size; at++) {
+            int score = scores[at];
+            int place = places[at];
+            int isSure = (int) ((score - 1L - mostSure) >>> 63);
+            doubtful[place / Block.MAX_ROWS] |= (1L - isSure) << place;
+            scores[sure] = score;
+            places[sure] = place;
+            sure += isSure;
+        }
+        size = sure;
+        PriorityQueue<Pile> piles = measure(doubtful);
+        while (size < limit && !piles.isEmpty()) {
+            takeFirst(piles);
+        }
+        trimmed = size;
+        exact = true;
+    }
+
+    /** Those of these rows that are within reach. */
+    private PriorityQueue<Pile> measure(long[] rowsByHit) {
         PriorityQueue<Pile> piles = new PriorityQueue<>(2);
-        long[] left = byHit(from, to);
-        for (int at = from; at < to; at++) {
-            long together = left[hit(at)] & hits.blocks[hit(at)].pileOf(row(at));
-            if (together != 0) {
-                left[hit(at)] ^= together;
-                Pile pile = pile(at).only(together);
-                if (pile.meters <= circle.radiusMeters()) {
+        for (int hit = 0; hit < rowsByHit.length; hit++) {
+            for (long left = rowsByHit[hit]; left != 0; ) {
+                int row = Long.numberOfTrailingZeros(left);
+                long together = left & hits.blocks[hit].pileOf(row);
+                left ^= together;
+                Pile pile = new Pile(hits, hit, together, meters(hit, row));
+                if (pile.meters <= reachMeters) {
                     piles.add(pile);
                 }
             }
@@ -141,25 +240,29 @@ final class Candidates {
             taken = Long.lowestOneBit(taken);
             end = first;
         }
+        int score = Ruler.score(first.meters);
         for (long rest = taken; rest != 0; rest &= rest - 1) {
-            rows.add(first.score, first.hit * Block.MAX_ROWS + Long.numberOfTrailingZeros(rest));
+            scores[size] = score;
+            places[size++] = first.hit * Block.MAX_ROWS + Long.numberOfTrailingZeros(rest);
         }
         if (lacking() == 0) {
             last = end;
-            reachScore = Ruler.mostScore(end.meters);
+            reachMeters = end.meters;
         } else if (taken != first.rows) {
             piles.add(first.only(first.rows ^ taken));
         }
     }
 
-    /** Of the first so many, puts each row out of reach that shares its name with a nearer one. False if there is none. */
-    private boolean markRepeats(int count) {
+    /** Of the rows that may be so near, puts each out of reach that shares its name with a nearer one. False if none does. */
+    private boolean markRepeats(double meters) {
         // Open addressing. An entry is the upper half of the name's hash, and the candidate's place from 1.
-        long[] table = new long[4 * Integer.highestOneBit(count)];
-        byte[] scratch = new byte[ItemName.MAX_ID_BYTES];
+        long[] table = new long[4 * Integer.highestOneBit(size)];
         boolean found = false;
-        for (int at = 0; at < count; at++) {
-            long hash = hits.blocks[hit(at)].idHash(row(at), scratch) + hits.layers[hit(at)].idHashOffset;
+        for (int at = 0; at < size; at++) {
+            if (scores[at] == REPEAT_SCORE || scores[at] > Ruler.score(meters + 2 * doubts[hit(at)])) {
+                continue;
+            }
+            long hash = hits.blocks[hit(at)].idHash(row(at)) + hits.layers[hit(at)].idHashOffset;
             int slot = (int) hash & (table.length - 1);
             while (table[slot] != 0 && !((table[slot] ^ hash) >>> 32 == 0 && haveOneName(at, (int) table[slot] - 1))) {
                 slot = (slot + 1) & (table.length - 1);
@@ -168,8 +271,7 @@ final class Candidates {
             int nearer = twin >= 0 && pile(twin).compareTo(pile(at)) < 0 ? twin : at;
             table[slot] = (hash >>> 32 << 32) | (nearer + 1);
             if (twin >= 0) {
-                int farther = twin + at - nearer;
-                rows.set(farther, REPEAT_SCORE, rows.number(farther));
+                scores[twin + at - nearer] = REPEAT_SCORE;
                 found = true;
             }
         }
@@ -182,24 +284,22 @@ final class Candidates {
     }
 
     private Pile pile(int at) {
-        Block block = hits.blocks[hit(at)];
-        double meters = circle.distanceMeters(block.lat(row(at)), block.lon(row(at)));
-        return new Pile(hits, hit(at), 1L << row(at), rows.score(at), meters);
+        return new Pile(hits, hit(at), 1L << row(at), meters(at));
     }
 
-    private long[] byHit(int from, int to) {
-        long[] sets = new long[hits.size];
-        for (int at = from; at < to; at++) {
-            sets[hit(at)] |= 1L << row(at);
-        }
-        return sets;
+    private double meters(int at) {
+        return meters(hit(at), row(at));
+    }
+
+    private double meters(int hit, int row) {
+        return circle.distanceMeters(hits.blocks[hit].lat(row), hits.blocks[hit].lon(row));
     }
 
     private int hit(int at) {
-        return rows.number(at) / Block.MAX_ROWS;
+        return places[at] / Block.MAX_ROWS;
     }
 
     private int row(int at) {
-        return rows.number(at) % Block.MAX_ROWS;
+        return places[at] % Block.MAX_ROWS;
     }
 }

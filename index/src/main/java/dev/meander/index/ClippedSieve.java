@@ -7,9 +7,9 @@ final class ClippedSieve extends Sieve {
     private final Sieve circle;
     private final Sieve shape;
 
-    ClippedSieve(ClippedCircle area) {
-        circle = Sieve.of(area.circle());
-        shape = Sieve.of(area.shape());
+    ClippedSieve(ClippedCircle area, Kernels kernels) {
+        circle = Sieve.of(area.circle(), kernels);
+        shape = Sieve.of(area.shape(), kernels);
     }
 
     @Override

@@ -2,35 +2,38 @@ package dev.meander.index;
 
 import static dev.meander.index.RowSets.first;
 
-import dev.meander.protocol.Packer;
-import dev.meander.protocol.Packs;
 import dev.meander.protocol.Rows;
-import dev.meander.protocol.Uuids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The rows of a {@link Block}, as columns in one array:
+ * The rows of a {@link Block}, as a slotted page in one array:
  *
- * <pre>values | spare room | cells | offsets | packing | headers | tails</pre>
+ * <pre>points | starts | cells | heads | values | appended rows | spare room</pre>
  *
- * The last three are those of {@link Packs}, so a reply is made by copying them. An <em>offset</em>
- * is where a row's tail and value end in their columns, joined so that one addition moves both. If every id ends with a
- * UUID, the tails hold those packed ({@link Uuids}), and differ from a reply's.
+ * The first three are columns in key order. A <em>point</em> is a position, rounded to 16 bits each way on the block's own
+ * grid. A <em>start</em> says where a row's head and value are, in 16 bits each. A cell is what it adds to a base, in as
+ * few bytes as the block needs.
+ *
+ * <p>Heads and values are as a reply has them, so a <em>run</em> of rows that lie side by side is two copies. A put
+ * appends its row, a removal only closes its slot, and each breaks a run. When the spare room is used up, the rows are
+ * laid out anew, as one run.
  *
  * <p>A block extends this in place of holding one, which would cost every search another cache miss.
  */
 abstract sealed class Columns extends Node permits Block {
-    /** The bits of an offset that the largest value leaves for the tails. */
-    private static final int TAIL_BITS = 11;
+    static final int GRID_STEPS = 0xFFFF;
 
-    /** Of all ids together. */
-    static final int MAX_ID_BYTES = (1 << TAIL_BITS) - 1;
+    /** In degrees: a tenth of a nanometre. */
+    private static final double LEAST_STEP = 1e-15;
 
-    /** A row's cell and offset. */
-    private static final int FIXED_BYTES = Long.BYTES + Integer.BYTES;
+    /** With the widest cell. */
+    private static final int MOST_SLOT_BYTES = 2 * Integer.BYTES + Long.BYTES;
+
+    /** A block that takes writes keeps one part in so many spare. */
+    private static final int SPARE_PARTS = Integer.getInteger("spare", 24);
 
     private static final byte[] EMPTY = {};
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -38,387 +41,399 @@ abstract sealed class Columns extends Node permits Block {
 
     byte[] data = EMPTY;
 
-    private int cellsAt;
-    /** The offset at which the last row ends. */
+    /** The rows that do not end at the next start. After the last row's start comes one more. */
+    long breaks;
+
+    // The grid, in degrees.
+    double south;
+    double west;
+    double latStep;
+    double lonStep;
+
+    private long cellBase;
+    private byte cellBytes;
+
+    /** The slots that the columns have room for. */
+    private byte slots;
+
+    /** Where the spare room starts. */
     private int end;
 
-    // As in the packing, so that any column can be found without waiting for it.
-    private short prefixBytes;
-    private byte headerBytes;
+    // Of all rows.
+    private char headBytes;
+    private char idBytes;
+    private int valueBytes;
 
-    /** What each tail saves by packing its UUID, or 0 if none is packed. */
-    private byte savedBytes;
-
-    static int tailBytes(int offset) {
-        return offset & MAX_ID_BYTES;
-    }
-
-    static int valueBytes(int offset) {
-        return offset >>> TAIL_BITS;
-    }
-
-    /** What rows with so many bytes of ids and values take under the worst packing. */
+    /** The most that rows take whose ids and values have so many bytes. */
     static long mostBytes(int rows, long bytes) {
-        return Packs.PACKING_BYTES + (long) (FIXED_BYTES + Packs.MAX_HEADER_BYTES) * rows + bytes;
+        return Integer.BYTES + MOST_SLOT_BYTES * Block.MAX_ROWS + (long) Rows.HEADER_BYTES * rows + bytes;
     }
 
-    int offsetAt(int row) {
-        return cellsAt + Long.BYTES * size + Integer.BYTES * row;
+    int point(int row) {
+        return (int) INT.get(data, Integer.BYTES * row);
     }
 
-    int packingAt() {
-        return cellsAt + FIXED_BYTES * size;
+    int headAt(int row) {
+        return (char) start(row);
     }
 
-    int headerAt(int row) {
-        return packingAt() + Packs.PACKING_BYTES + prefixBytes + headerBytes * row;
+    int valueAt(int row) {
+        return start(row) >>> Character.SIZE;
     }
 
-    int tailAt(int row) {
-        return headerAt(size) + tailBytes(offset(row));
+    int headEnd(int row) {
+        return (breaks >>> row & 1) == 0 ? headAt(row + 1) : headAt(row) + Rows.headBytes(data, headAt(row));
     }
 
-    int prefixBytes() {
-        return prefixBytes;
+    int valueEnd(int row) {
+        return (breaks >>> row & 1) == 0 ? valueAt(row + 1) : valueAt(row) + Rows.valueBytes(data, headAt(row));
     }
 
-    int headerBytes() {
-        return headerBytes;
+    /** The rows with which the runs of these start. */
+    long runFirsts(long rows) {
+        return rows & ~((rows & ~breaks) << 1);
     }
 
-    /** The tails and values of the rows before this one. */
-    int offset(int row) {
-        return row == 0 ? 0 : row == size ? end : (int) INT.get(data, offsetAt(row - 1));
+    long runLasts(long rows) {
+        return rows & (~(rows >>> 1) | breaks);
     }
 
-    /** The tails and values of these rows, as an offset. */
-    int lengths(long rows) {
+    /** What these rows' heads take, in the low half, and their values, in the high one. */
+    long lengths(long rows) {
         if (rows == first(size)) {
             // The array may be far from the cache.
-            return end;
+            return (long) valueBytes << Integer.SIZE | headBytes;
         }
-        int total = 0;
-        for (long rest = rows; rest != 0; rest = RowSets.laterRuns(rest)) {
-            total += offset(RowSets.runEnd(rest)) - offset(RowSets.runStart(rest));
+        long total = 0;
+        long lasts = runLasts(rows);
+        for (long firsts = runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
+            int from = Long.numberOfTrailingZeros(firsts);
+            int last = Long.numberOfTrailingZeros(lasts);
+            total += (long) (valueEnd(last) - valueAt(from)) << Integer.SIZE | (headEnd(last) - headAt(from));
         }
         return total;
     }
 
-    /** The most that these rows take in a reply. */
-    int packBytes(long rows, boolean withValues) {
-        int lengths = lengths(rows);
-        int count = Long.bitCount(rows);
-        int rest = withValues ? (prefixBytes + Packs.LENGTH_BYTES) * count + valueBytes(lengths) : prefixBytes;
-        return count == 0
-                ? 0
-                : Packs.SIZES_BYTES
-                        + Packs.PACKING_BYTES
-                        + (headerBytes + savedBytes) * count
-                        + tailBytes(lengths)
-                        + rest;
+    static int headBytes(long lengths) {
+        return (int) lengths;
+    }
+
+    static int valueBytes(long lengths) {
+        return (int) (lengths >>> Integer.SIZE);
+    }
+
+    int startsAt() {
+        return Integer.BYTES * slots;
+    }
+
+    int cellsAt() {
+        return Integer.BYTES * (2 * slots + 1);
     }
 
     @Override
     long cell(int row) {
-        return (long) LONG.get(data, cellsAt + Long.BYTES * row);
+        return cellBase + ((long) LONG.get(data, cellsAt() + cellBytes * row) & cellMask());
     }
 
-    Packs.Field lats() {
-        return Packs.lats(data, packingAt());
-    }
-
-    Packs.Field lons() {
-        return Packs.lons(data, packingAt());
-    }
-
-    /** A loop over rows is quicker with {@link #lats}. */
     double lat(int row) {
-        return lats().degrees(data, headerAt(row));
+        return Rows.lat(data, headAt(row));
     }
 
     double lon(int row) {
-        return lons().degrees(data, headerAt(row));
+        return Rows.lon(data, headAt(row));
     }
 
     long version(int row) {
-        return Packs.versions(data, packingAt()).of(data, headerAt(row));
+        return Rows.version(data, headAt(row));
     }
 
     int idBytes(int row) {
-        return prefixBytes + savedBytes + tailBytes(offset(row + 1) - offset(row));
-    }
-
-    int allIdBytes() {
-        return (prefixBytes + savedBytes) * size + tailBytes(end);
-    }
-
-    @Override
-    long bytes() {
-        return (long) allIdBytes() + valueBytes(end);
-    }
-
-    @Override
-    int prefetch() {
-        return Prefetch.lines(data, cellsAt, tailAt(size));
-    }
-
-    /** In the stored layout of {@link Rows}, with room for so many bytes of attributes. */
-    byte[] copy(int row, int attributeBytes) {
-        int valueBytes = valueBytes(offset(row + 1) - offset(row));
-        byte[] whole = new byte[Rows.HEADER_BYTES + idBytes(row) + valueBytes + attributeBytes];
-        int valueAt = copyWithoutValue(row, whole, 0);
-        System.arraycopy(data, valueBytes(offset(row)), whole, valueAt, valueBytes);
-        return whole;
-    }
-
-    /** Writes the stored header and the id, and returns their end. */
-    int copyWithoutValue(int row, byte[] into, int at) {
-        int valueBytes = valueBytes(offset(row + 1) - offset(row));
-        Rows.putHeader(into, at, lat(row), lon(row), version(row), idBytes(row), valueBytes);
-        return copyId(row, into, at + Rows.HEADER_BYTES);
+        return Rows.idBytes(data, headAt(row));
     }
 
     /** Returns where the copy ends. */
     int copyId(int row, byte[] into, int at) {
-        System.arraycopy(data, packingAt() + Packs.PACKING_BYTES, into, at, prefixBytes);
-        return copyTails(row, row + 1, into, at + prefixBytes);
-    }
-
-    /** Copies the whole ids of these rows. Returns where they end, and may write {@link Packs#SPILL_BYTES} past that. */
-    int copyIds(int from, int to, byte[] into, int at) {
-        return savedBytes == 0
-                ? Packs.copyIds(data, packingAt(), headerAt(from), tailAt(from), to - from, into, at)
-                : unpackIds(from, to, prefixBytes, into, at);
-    }
-
-    /** Writes the lengths of these rows' values as a reply has them, and returns where they end. */
-    int copyValueLengths(int from, int to, byte[] into, int at) {
-        byte[] bytes = data;
-        int offsets = offsetAt(from);
-        int before = valueBytes(offset(from));
-        for (int i = 0; i < to - from; i++) {
-            int after = valueBytes((int) INT.get(bytes, offsets + Integer.BYTES * i));
-            Packs.putLength(into, at + Packs.LENGTH_BYTES * i, after - before);
-            before = after;
-        }
-        return at + Packs.LENGTH_BYTES * (to - from);
-    }
-
-    /** Copies the tails of these rows as a reply has them, and returns where they end. */
-    int copyTails(int from, int to, byte[] into, int at) {
-        if (savedBytes != 0) {
-            return unpackIds(from, to, 0, into, at);
-        }
-        int bytes = tailBytes(offset(to) - offset(from));
-        System.arraycopy(data, tailAt(from), into, at, bytes);
-        return at + bytes;
-    }
-
-    /** Writes each row's tail, after so much of the prefix. */
-    private int unpackIds(int from, int to, int prefix, byte[] into, int start) {
-        byte[] bytes = data;
-        int tail = tailAt(from);
-        boolean onlyUuids = prefix == 0 && tailBytes(end) == Uuids.PACKED_BYTES * size;
-        int at = start;
-        for (int row = from; row < to; row++, tail += Uuids.PACKED_BYTES, at += Uuids.TEXT_BYTES) {
-            if (!onlyUuids) {
-                int plain = tailAt(row + 1) - tail - Uuids.PACKED_BYTES;
-                System.arraycopy(bytes, packingAt() + Packs.PACKING_BYTES, into, at, prefix);
-                System.arraycopy(bytes, tail, into, at + prefix, plain);
-                tail += plain;
-                at += prefix + plain;
-            }
-            Uuids.unpack(bytes, tail, into, at);
-        }
-        return at;
+        return Rows.copyId(data, headAt(row), into, at);
     }
 
     byte[] id(int row) {
-        byte[] id = new byte[idBytes(row)];
-        copyId(row, id, 0);
-        return id;
+        return Rows.id(data, headAt(row));
     }
 
     int compareId(int row, byte[] id, int from, int to) {
-        if (savedBytes != 0) {
-            return Arrays.compareUnsigned(id(row), 0, idBytes(row), id, from, to);
-        }
-        int seam = Math.min(to, from + prefixBytes);
-        int order = Arrays.compareUnsigned(data, headerAt(0) - prefixBytes, headerAt(0), id, from, seam);
-        return order != 0 ? order : Arrays.compareUnsigned(data, tailAt(row), tailAt(row + 1), id, seam, to);
+        int head = headAt(row);
+        return Rows.hasPackedUuid(data, head)
+                ? Arrays.compareUnsigned(id(row), 0, idBytes(row), id, from, to)
+                : Arrays.compareUnsigned(
+                        data, head + Rows.HEADER_BYTES, head + Rows.headBytes(data, head), id, from, to);
     }
 
-    /** Replaces a row if the new one has the same size and position. */
-    boolean overwrite(int at, byte[] row) {
-        boolean fits = offset(at + 1) - offset(at) == lengthsOf(row)
-                && lat(at) == Rows.lat(row, 0)
-                && lon(at) == Rows.lon(row, 0);
+    @Override
+    long bytes() {
+        return (long) idBytes + valueBytes;
+    }
+
+    @Override
+    int prefetch() {
+        return Prefetch.lines(data, 0, columnsEnd()) + data[Math.min(end, data.length - 1)];
+    }
+
+    /** Not packed, and with room for so many bytes of attributes. */
+    byte[] copy(int row, int attributeBytes) {
+        int head = headAt(row);
+        int length = Rows.valueBytes(data, head);
+        byte[] whole = new byte[Rows.HEADER_BYTES + Rows.idBytes(data, head) + length + attributeBytes];
+        System.arraycopy(data, valueAt(row), whole, Rows.unpackHead(data, head, whole, 0), length);
+        return whole;
+    }
+
+    /** Replaces an item's row by the one at {@code from}, if that has the same position and size of value. */
+    boolean overwrite(int at, byte[] rows, int from) {
+        int head = headAt(at);
+        int length = Rows.valueBytes(rows, from);
+        boolean fits = Rows.valueBytes(data, head) == length
+                && Rows.lat(data, head) == Rows.lat(rows, from)
+                && Rows.lon(data, head) == Rows.lon(rows, from);
         if (fits) {
-            suit(row);
-            fill(at, row);
+            Rows.packHead(rows, from, data, head);
+            System.arraycopy(rows, from + Rows.headBytes(rows, from), data, valueAt(at), length);
         }
         return fits;
     }
 
-    void add(int at, long cell, byte[] row) {
-        suit(row);
-        open(at, lengthsOf(row));
-        LONG.set(data, cellsAt + Long.BYTES * at, cell);
-        fill(at, row);
+    /** Appends the row at {@code from}, and gives it this slot. */
+    void add(int at, long cell, byte[] rows, int from) {
+        int length = Rows.valueBytes(rows, from);
+        int needed = Rows.headBytes(rows, from) + length;
+        if (size == slots || end + needed > data.length || Long.compareUnsigned(cell - cellBase, cellMask()) > 0) {
+            compact(needed, cell);
+        }
+        moveSlots(at, at + 1);
+        size++;
+        breaks = (breaks & first(at)) | (breaks & ~first(at)) << 1 | 1L << at | 1L << at >>> 1;
+        int valueAt = Rows.packHead(rows, from, data, end);
+        System.arraycopy(rows, from + Rows.headBytes(rows, from), data, valueAt, length);
+        setStart(at, end, valueAt);
+        setCell(at, cell);
+        tally(end, 1);
+        end = valueAt + length;
+        if (!setPoint(at)) {
+            drawGrid();
+        }
     }
 
-    /** Fills empty columns with these rows, whose values are so many of the array's first bytes. */
-    void setRows(Unpacked rows, byte[] values, int valueBytes) {
-        pack(rows, rows.packer(), rows.allHaveUuids(), valueBytes);
-        System.arraycopy(values, 0, data, 0, valueBytes);
-    }
-
-    /** The reverse of {@link #open}. */
     void drop(int at) {
-        int start = offset(at);
-        int lengths = offset(at + 1) - start;
-        int headBytes = FIXED_BYTES + headerBytes + tailBytes(lengths);
-        int cell = cellsAt + Long.BYTES * at;
-        shift(valueBytes(start + lengths), valueBytes(end), -valueBytes(lengths));
-        shift(headerAt(at + 1), headerAt(size) + tailBytes(start), tailBytes(lengths));
-        shift(offsetAt(at + 1), headerAt(at), headBytes - FIXED_BYTES);
-        shift(cell + Long.BYTES, offsetAt(at), headBytes - Long.BYTES);
-        shift(cellsAt, cell, headBytes);
-        cellsAt += headBytes;
+        tally(headAt(at), -1);
+        moveSlots(at + 1, at);
         size--;
-        end -= lengths;
-        addToOffsets(at, -lengths);
-        if (size > 0 && SpareArrays.isTooLarge(data, used())) {
-            moveTo(SpareArrays.take(used()), data.length - cellsAt);
+        breaks = (breaks & first(at)) | (breaks >>> 1 & ~first(at)) | 1L << at >>> 1;
+        int used = columnsEnd() + headBytes + valueBytes;
+        if (size > 0 && data.length - used > 3 * (used / SPARE_PARTS + SpareArrays.STEP)) {
+            compact(0, cell(0));
         }
     }
 
     /** Drops the rows after the first so many. */
     void truncate(int count) {
-        Unpacked kept = new Unpacked(count, allIdBytes()).add(this, 0, count);
-        end = offset(count);
-        size = (byte) count;
-        if (count > 0) {
-            pack(kept, kept.packer(), kept.allHaveUuids(), valueBytes(end));
-        }
+        Columns old = snapshot();
+        layOut(count, old.lengths(first(count)), old.cell(0), old.cell(Math.max(0, count - 1)), 0);
+        take(old, 0, count);
+        drawGrid();
+        SpareArrays.give(old.data);
     }
 
     /** Copies in the other's rows from {@code from} on. */
     void append(Columns other, int from) {
-        int values = valueBytes(end);
-        int valuesFrom = valueBytes(other.offset(from));
-        int added = valueBytes(other.end) - valuesFrom;
-        Unpacked all = new Unpacked(size + other.size - from, allIdBytes() + other.allIdBytes())
-                .add(this, 0, size)
-                .add(other, from, other.size);
-        pack(all, all.packer(), all.allHaveUuids(), values + added);
-        System.arraycopy(other.data, valuesFrom, data, values, added);
+        Columns old = snapshot();
+        long lengths = old.lengths(first(size)) + other.lengths(RowSets.range(from, other.size));
+        long least = size == 0 ? other.cell(from) : cell(0);
+        layOut(size + other.size - from, lengths, least, other.cell(other.size - 1), 0);
+        take(old, 0, old.size);
+        take(other, from, other.size);
+        drawGrid();
+        SpareArrays.give(old.data);
     }
 
-    private int lengthsOf(byte[] row) {
-        return (Rows.valueBytes(row, 0) << TAIL_BITS) + Rows.idBytes(row, 0) - prefixBytes - savedBytes;
-    }
-
-    private int used() {
-        return data.length - cellsAt + valueBytes(end);
-    }
-
-    private void fill(int at, byte[] row) {
-        int valueFrom = Rows.HEADER_BYTES + Rows.idBytes(row, 0);
-        Packs.putHeader(data, packingAt(), headerAt(at), row, 0);
-        putTail(tailAt(at), row, 0);
-        System.arraycopy(row, valueFrom, data, valueBytes(offset(at)), Rows.valueBytes(row, 0));
-    }
-
-    /** Writes the tail of the stored row at {@code at}, and returns its length. */
-    private int putTail(int tailAt, byte[] rows, int at) {
-        int from = at + Rows.HEADER_BYTES + prefixBytes;
-        int bytes = Rows.idBytes(rows, at) - prefixBytes - savedBytes;
-        int plain = savedBytes == 0 ? bytes : bytes - Uuids.PACKED_BYTES;
-        System.arraycopy(rows, from, data, tailAt, plain);
-        if (savedBytes != 0) {
-            Uuids.pack(rows, from + plain, data, tailAt + plain);
+    /** Fills empty columns with so many rows, whose packed heads, and whose values, lie back to back. */
+    void setRows(int count, long[] cells, byte[] heads, int allHeadBytes, byte[] values, int allValueBytes) {
+        layOut(count, (long) allValueBytes << Integer.SIZE | allHeadBytes, cells[0], cells[count - 1], 0);
+        int head = headAt(0);
+        int value = valueAt(0);
+        System.arraycopy(heads, 0, data, head, allHeadBytes);
+        System.arraycopy(values, 0, data, value, allValueBytes);
+        for (int row = 0; row < count; row++) {
+            idBytes = (char) (idBytes + Rows.idBytes(data, head));
+            value += Rows.valueBytes(data, head);
+            head += Rows.headBytes(data, head);
+            setStart(row + 1, head, value);
+            setCell(row, cells[row]);
         }
-        return bytes;
+        size = (byte) count;
+        drawGrid();
     }
 
-    /** Changes the packing if it cannot express the row. */
-    private void suit(byte[] row) {
-        if (size > 0 && Packs.suits(data, packingAt(), row) && (savedBytes == 0 || hasUuidInTail(row))) {
-            return;
-        }
-        Unpacked own = new Unpacked(size, allIdBytes()).add(this, 0, size);
-        Packer packer = size == 0 ? new Packer(row, 0) : own.packer();
-        packer.include(row, 0);
-        pack(own, packer, Unpacked.hasUuid(row, 0) && own.allHaveUuids(), valueBytes(end));
-    }
-
-    private boolean hasUuidInTail(byte[] row) {
-        return Rows.idBytes(row, 0) - prefixBytes >= Uuids.TEXT_BYTES && Unpacked.hasUuid(row, 0);
-    }
-
-    /** Writes every column anew but the values, for which it leaves this much room. */
-    private void pack(Unpacked rows, Packer packer, boolean uuids, int valueBytes) {
-        packer.endPrefixBefore(uuids ? Uuids.TEXT_BYTES : 0);
-        savedBytes = (byte) (uuids ? Uuids.SAVED_BYTES : 0);
-        size = (byte) rows.size;
-        prefixBytes = (short) (packer.packingBytes() - Packs.PACKING_BYTES);
-        headerBytes = (byte) packer.headerBytes();
-        int headBytes =
-                packer.packingBytes() + (FIXED_BYTES + headerBytes - prefixBytes - savedBytes) * size + rows.idBytes();
-        int needed = headBytes + valueBytes;
-        if (needed > data.length || SpareArrays.isTooLarge(data, needed)) {
-            moveTo(SpareArrays.take(needed), 0);
-        }
-        cellsAt = data.length - headBytes;
-        packer.write(data, packingAt());
-        end = 0;
-        for (int row = 0, at = 0; row < size; row++, at = rows.after(at)) {
-            Packs.putHeader(data, packingAt(), headerAt(row), rows.rows, at);
-            int tail = putTail(headerAt(size) + tailBytes(end), rows.rows, at);
-            end += (Rows.valueBytes(rows.rows, at) << TAIL_BITS) + tail;
-            LONG.set(data, cellsAt + Long.BYTES * row, rows.cells[row]);
-            INT.set(data, offsetAt(row), end);
+    @Override
+    void measure(double[] boxes, int slot) {
+        double[] box = box();
+        Boxes.clear(boxes, slot);
+        Boxes.include(boxes, slot, Boxes.south(box, 0), Boxes.west(box, 0));
+        Boxes.include(boxes, slot, Boxes.north(box, 0), Boxes.east(box, 0));
+        // A far row has left, which kept the grid coarse.
+        if (latStep + lonStep > 8 * (latStep(box) + lonStep(box))) {
+            drawGrid();
         }
     }
 
-    /** Makes room in every column for a row whose tail and value have these lengths. */
-    private void open(int at, int lengths) {
-        int headBytes = FIXED_BYTES + headerBytes + tailBytes(lengths);
-        int needed = used() + headBytes + valueBytes(lengths);
-        if (needed > data.length) {
-            moveTo(SpareArrays.take(needed), data.length - cellsAt);
+    /** A copy that shares the array. */
+    abstract Columns snapshot();
+
+    void share(Columns other) {
+        data = other.data;
+        size = other.size;
+        breaks = other.breaks;
+        cellBase = other.cellBase;
+        cellBytes = other.cellBytes;
+        slots = other.slots;
+        headBytes = other.headBytes;
+        idBytes = other.idBytes;
+        valueBytes = other.valueBytes;
+    }
+
+    private int start(int row) {
+        return (int) INT.get(data, startsAt() + Integer.BYTES * row);
+    }
+
+    private void setStart(int row, int head, int value) {
+        INT.set(data, startsAt() + Integer.BYTES * row, value << Character.SIZE | head);
+    }
+
+    private long cellMask() {
+        // In two halves, because a shift by 64 would shift nothing.
+        return ~(-1L << 4 * cellBytes << 4 * cellBytes);
+    }
+
+    private void setCell(int row, long cell) {
+        int at = cellsAt() + cellBytes * row;
+        LONG.set(data, at, ((long) LONG.get(data, at) & ~cellMask()) | (cell - cellBase));
+    }
+
+    private int columnsEnd() {
+        return cellsAt() + cellBytes * slots;
+    }
+
+    /** Of all rows from this one on. */
+    private void moveSlots(int from, int to) {
+        int count = size - from;
+        System.arraycopy(data, Integer.BYTES * from, data, Integer.BYTES * to, Integer.BYTES * count);
+        int starts = startsAt();
+        System.arraycopy(
+                data, starts + Integer.BYTES * from, data, starts + Integer.BYTES * to, Integer.BYTES * (count + 1));
+        System.arraycopy(data, cellsAt() + cellBytes * from, data, cellsAt() + cellBytes * to, cellBytes * count);
+    }
+
+    private void tally(int head, int sign) {
+        headBytes = (char) (headBytes + sign * Rows.headBytes(data, head));
+        idBytes = (char) (idBytes + sign * Rows.idBytes(data, head));
+        valueBytes += sign * Rows.valueBytes(data, head);
+    }
+
+    /** Makes the rows one run, with room for a row of so many bytes in this cell, and for a few more. */
+    private void compact(int needed, long cell) {
+        Columns old = snapshot();
+        long least = size == 0 ? cell : Math.min(cell, cell(0));
+        long most = size == 0 ? cell : Math.max(cell, cell(size - 1));
+        long room = Block.MAX_BYTES - mostBytes(size, bytes() + needed);
+        int spare = needed + Math.clamp(room, 0, (headBytes + valueBytes) / SPARE_PARTS);
+        layOut(size, lengths(first(size)), least, most, spare);
+        take(old, 0, old.size);
+        System.arraycopy(old.data, 0, data, 0, Integer.BYTES * size);
+        SpareArrays.give(old.data);
+    }
+
+    /** Takes a new array, without rows, for so many rows of these lengths and cells, and so much spare room. */
+    private void layOut(int rows, long lengths, long leastCell, long mostCell, int spare) {
+        headBytes = (char) headBytes(lengths);
+        valueBytes = valueBytes(lengths);
+        int bytes = headBytes + valueBytes;
+        cellBytes = (byte) (Long.BYTES - Long.numberOfLeadingZeros(mostCell - leastCell) / Byte.SIZE);
+        cellBase = leastCell - ((cellMask() - (mostCell - leastCell)) >>> 1);
+        slots = (byte) Math.min(Block.MAX_ROWS, rows + 1 + (long) rows * (spare + SpareArrays.STEP / 2) / (bytes + 1));
+        end = columnsEnd() + bytes;
+        data = SpareArrays.take(end + spare);
+        size = 0;
+        idBytes = 0;
+        // Only a row that has the block to itself can end beyond the reach of a start.
+        breaks = end > Character.MAX_VALUE ? 1 : 0;
+        setStart(0, columnsEnd(), columnsEnd() + headBytes);
+    }
+
+    /** Adds some of the other's rows to the one run that {@link #layOut} has made room for, but not their points. */
+    private void take(Columns other, int from, int to) {
+        long rows = RowSets.range(from, to);
+        long lasts = other.runLasts(rows);
+        for (long firsts = other.runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
+            int row = Long.numberOfTrailingZeros(firsts);
+            int last = Long.numberOfTrailingZeros(lasts);
+            int heads = other.headEnd(last) - other.headAt(row);
+            int values = other.valueEnd(last) - other.valueAt(row);
+            int head = headAt(size);
+            int value = valueAt(size);
+            System.arraycopy(other.data, other.headAt(row), data, head, heads);
+            System.arraycopy(other.data, other.valueAt(row), data, value, values);
+            for (int shift = start(size) - other.start(row); row <= last; row++, size++) {
+                INT.set(data, startsAt() + Integer.BYTES * size, other.start(row) + shift);
+                setCell(size, other.cell(row));
+            }
+            setStart(size, head + heads, value + values);
         }
-        int cell = cellsAt + Long.BYTES * at;
-        int start = offset(at);
-        shift(valueBytes(start), valueBytes(end), valueBytes(lengths));
-        shift(cellsAt, cell, -headBytes);
-        shift(cell, offsetAt(at), Long.BYTES - headBytes);
-        shift(offsetAt(at), headerAt(at), FIXED_BYTES - headBytes);
-        shift(headerAt(at), headerAt(size) + tailBytes(start), -tailBytes(lengths));
-        cellsAt -= headBytes;
-        size++;
-        end += lengths;
-        INT.set(data, offsetAt(at), start);
-        addToOffsets(at, lengths);
+        idBytes = (char) (idBytes + other.idBytes(rows));
     }
 
-    private void shift(int from, int to, int by) {
-        System.arraycopy(data, from, data, from + by, to - from);
+    private int idBytes(long rows) {
+        if (rows == first(size)) {
+            return idBytes;
+        }
+        int total = 0;
+        for (long rest = rows; rest != 0; rest &= rest - 1) {
+            total += idBytes(Long.numberOfTrailingZeros(rest));
+        }
+        return total;
     }
 
-    private void addToOffsets(int from, int lengths) {
-        for (int at = offsetAt(from); at < packingAt(); at += Integer.BYTES) {
-            INT.set(data, at, (int) INT.get(data, at) + lengths);
+    /** The grid is twice as wide and as high as the rows need, so that few that come fall outside it. */
+    private void drawGrid() {
+        double[] box = box();
+        latStep = latStep(box);
+        lonStep = lonStep(box);
+        south = Boxes.south(box, 0) - latStep * GRID_STEPS / 4;
+        west = Boxes.west(box, 0) - lonStep * GRID_STEPS / 4;
+        for (int row = 0; row < size; row++) {
+            setPoint(row);
         }
     }
 
-    /** Takes along the values, and so many of the last bytes. */
-    private void moveTo(byte[] array, int headBytes) {
-        System.arraycopy(data, 0, array, 0, valueBytes(end));
-        System.arraycopy(data, data.length - headBytes, array, array.length - headBytes, headBytes);
-        SpareArrays.give(data);
-        data = array;
-        cellsAt = array.length - headBytes;
+    private static double latStep(double[] box) {
+        return Math.max(LEAST_STEP, (Boxes.north(box, 0) - Boxes.south(box, 0)) * (2.0 / GRID_STEPS));
+    }
+
+    private static double lonStep(double[] box) {
+        return Math.max(LEAST_STEP, (Boxes.east(box, 0) - Boxes.west(box, 0)) * (2.0 / GRID_STEPS));
+    }
+
+    private double[] box() {
+        double[] box = Boxes.create(1);
+        Boxes.clear(box, 0);
+        for (int row = 0; row < size; row++) {
+            Boxes.include(box, 0, lat(row), lon(row));
+        }
+        return box;
+    }
+
+    /** False if the row is off the grid. */
+    private boolean setPoint(int row) {
+        double y = Math.rint((lat(row) - south) / latStep);
+        double x = Math.rint((lon(row) - west) / lonStep);
+        INT.set(data, Integer.BYTES * row, (int) y << Character.SIZE | (int) x);
+        return y >= 0 && y <= GRID_STEPS && x >= 0 && x <= GRID_STEPS;
     }
 }

@@ -1,7 +1,5 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Bookmark;
@@ -22,13 +20,13 @@ final class EarlierPages {
     private final @Nullable Sieve nearer;
     private final Sieve noFarther;
 
-    EarlierPages(Circle centre, Bookmark bookmark, boolean withTies) {
+    EarlierPages(Circle centre, Bookmark bookmark, boolean withTies, Kernels kernels) {
         this.centre = centre;
         this.bookmark = bookmark;
         meters = bookmark.distanceMeters(centre);
         key = withTies ? bookmark.key() : null;
-        nearer = meters > 0 ? Sieve.of(centre.withRadius(Math.nextDown(meters))) : null;
-        noFarther = Sieve.of(centre.withRadius(meters));
+        nearer = meters > 0 ? Sieve.of(centre.withRadius(Math.nextDown(meters)), kernels) : null;
+        noFarther = Sieve.of(centre.withRadius(meters), kernels);
     }
 
     /** Of {@link #rowsLeft}; see {@link Sieve#work}. */
@@ -69,7 +67,7 @@ final class EarlierPages {
         int row = block.rank(end);
         while (row < block.size
                 && block.cell(row) == end.cell()
-                && !bookmark.precedesTied(block.key(row), ItemName.of(layer.name.getBytes(UTF_8), block.id(row)))) {
+                && !bookmark.precedesTied(block.key(row), ItemName.of(layer.nameBytes, block.id(row)))) {
             row++;
         }
         return row;

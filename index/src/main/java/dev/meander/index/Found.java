@@ -1,40 +1,59 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.meander.wire.LayerRows;
-import dev.meander.wire.QueryReply;
+import dev.meander.geo.SpanSet;
+import dev.meander.wire.Place;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** The outcome of a {@link Search}. */
+/** The outcome of a {@link Search}. Its rows are still in their blocks, so they must be copied before any of those changes. */
 public final class Found {
-    final QueryReply.Builder reply = QueryReply.newBuilder();
+    final Hits hits;
+    final SpanSet answered = new SpanSet();
+    double radiusMeters;
+    boolean pageFull;
+    boolean mayRepeat;
+    boolean gaveUp;
 
+    @Nullable
+    Place readUpTo;
+
+    Found(Search search) {
+        hits = new Hits(search.withValues(), search.withAttributes());
+    }
+
+    /** The distance of the last row if a limit was reached, how far the search came if it gave up, and else the area's radius. */
+    public double radiusMeters() {
+        return radiusMeters;
+    }
+
+    /** It and the following are as in a {@link dev.meander.wire.QueryReply}. */
     public boolean pageFull() {
-        return reply.getPageFull();
+        return pageFull;
     }
 
     public boolean mayRepeat() {
-        return reply.getMayRepeat();
+        return mayRepeat;
     }
 
     public boolean gaveUp() {
-        return reply.hasGaveUpAtM();
+        return gaveUp;
     }
 
+    public SpanSet answered() {
+        return answered;
+    }
+
+    public @Nullable Place readUpTo() {
+        return readUpTo;
+    }
+
+    /** No less than {@link #copyTo} writes. */
     public int mostBytes() {
-        int bytes = 0;
-        for (LayerRows layer : reply.getLayersList()) {
-            bytes += 5 + 3 * layer.getLayer().length() + layer.getPacks().size();
-        }
-        return bytes;
+        return Math.toIntExact(hits.bytes());
     }
 
+    /** Writes a {@link dev.meander.protocol.RowGroup} for each layer that has rows, from the buffer's position on. */
     public void copyTo(ByteBuffer out) {
-        for (LayerRows layer : reply.getLayersList()) {
-            byte[] name = layer.getLayer().getBytes(UTF_8);
-            out.put((byte) name.length).put(name).putInt(layer.getPacks().size());
-            layer.getPacks().copyTo(out);
-        }
+        RowWriter.write(hits, out);
     }
 }

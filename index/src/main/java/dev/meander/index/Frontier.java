@@ -16,11 +16,18 @@ final class Frontier {
     /** After this much {@link Selection#work}, the search gets a chance to give up. */
     private static final int STEP_WORK = 256;
 
-    /** A branch, its nearest unread child, by which it compares, and the slots of the others. */
+    /** The low bits of an entry of {@link Opened#unread}. Without them it is still a lower bound. */
+    private static final int SLOT_MASK = 31;
+
+    private static final int READ = Integer.MAX_VALUE;
+
+    /** A branch, and its nearest unread child, by which it compares. */
     private static final class Opened implements Comparable<Opened> {
         final Source source;
         final Branch branch;
-        final Scored unread;
+
+        /** For each child its score and slot, or {@link #READ}. */
+        final int[] unread;
 
         /** The children that may hold keys outside the source's span. */
         long straddling;
@@ -31,7 +38,7 @@ final class Frontier {
         Opened(Source source, Branch branch) {
             this.source = source;
             this.branch = branch;
-            unread = new Scored(branch.size);
+            unread = new int[branch.size];
         }
 
         boolean straddles(int child) {
@@ -97,7 +104,7 @@ final class Frontier {
         for (int i = 0; i < batched; i++) {
             long counted = selection.selectMatching(parents[i].source.layer(), parents[i].branch, slots[i], rows[i]);
             if (counted != 0) {
-                candidates.add(parents[i].source, parents[i].branch, slots[i], counted);
+                candidates.add(parents[i].source, ruler, parents[i].branch, slots[i], counted);
             }
         }
         blocksRead += batched;
@@ -124,14 +131,11 @@ final class Frontier {
 
     /** The later children on this one's point. */
     private static void dropRestOfPile(Opened parent, int slot) {
-        Scored unread = parent.unread;
-        int kept = 0;
-        for (int at = 0; at < unread.size(); at++) {
-            if (unread.number(at) < slot || !Boxes.areSamePoint(parent.branch.boxes, slot, unread.number(at))) {
-                unread.set(kept++, unread.score(at), unread.number(at));
+        for (int later = slot + 1; later < parent.unread.length; later++) {
+            if (Boxes.areSamePoint(parent.branch.boxes, slot, later)) {
+                parent.unread[later] = READ;
             }
         }
-        unread.truncate(kept);
     }
 
     private void open(Source source, Branch branch, boolean straddles) {
@@ -140,18 +144,23 @@ final class Frontier {
         long wanted = straddles ? source.entries(branch) : RowSets.first(branch.size);
         opened.straddling = straddles ? Long.lowestOneBit(wanted) | Long.highestOneBit(wanted) : 0;
         long left = selection.notPassed(branch, wanted);
-        opened.unread.addUpTo(candidates.reachScore(), ruler.scoreChildren(branch), left, 0);
+        int[] unread = opened.unread;
+        ruler.scoreChildren(branch, unread, 0);
+        for (int slot = 0; slot < unread.length; slot++) {
+            unread[slot] = (unread[slot] & ~SLOT_MASK) | slot | (READ & ((int) (left >>> slot & 1) - 1));
+        }
         requeue(opened);
     }
 
     private void requeue(Opened opened) {
-        Scored unread = opened.unread;
-        int last = unread.size() - 1;
-        if (last >= 0) {
-            unread.putLeastLast();
-            opened.score = unread.score(last);
-            opened.slot = unread.number(last);
-            unread.truncate(last);
+        int least = READ;
+        for (int entry : opened.unread) {
+            least = Math.min(least, entry);
+        }
+        opened.score = least & ~SLOT_MASK;
+        opened.slot = least & SLOT_MASK;
+        if (least != READ && opened.score <= Ruler.score(candidates.reachMeters())) {
+            opened.unread[opened.slot] = READ;
             queue.add(opened);
         }
     }

@@ -9,7 +9,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.geo.TileCounts;
 import dev.meander.geo.TileCounts.Bin;
-import dev.meander.protocol.Packs;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.GridPart;
 import dev.meander.wire.QueryReply;
@@ -40,7 +39,7 @@ final class GridSearch {
     private final SpanSet answered;
 
     /** A node to count. {@code bin} is null unless all its rows are in that one. */
-    private record Found(
+    private record Counted(
             Layer layer,
             Branch parent,
             int slot,
@@ -48,24 +47,18 @@ final class GridSearch {
             @Nullable Bin bin) {}
 
     // Of the current part. Nothing is counted until all its layers have agreed where to stop.
-    private final List<Found> found = new ArrayList<>();
+    private final List<Counted> found = new ArrayList<>();
     private TileCounts counts;
     private Key start = Key.FIRST;
     private Key stop = Key.FIRST;
     private int work;
     private int workLimit;
 
-    GridSearch(
-            Area area,
-            Selection selection,
-            Collection<String> layerNames,
-            int zoom,
-            QueryReply.Builder reply,
-            SpanSet answered) {
-        this.area = area;
-        this.sieve = Sieve.of(area);
-        this.selection = selection;
-        this.layerNames = layerNames;
+    GridSearch(Search search, Kernels kernels, int zoom, QueryReply.Builder reply, SpanSet answered) {
+        this.area = search.area();
+        this.sieve = Sieve.of(area, kernels);
+        this.selection = Selection.of(search, kernels);
+        this.layerNames = search.layers();
         this.zoom = zoom;
         this.reply = reply;
         this.answered = answered;
@@ -135,7 +128,7 @@ final class GridSearch {
             if (!whole && branch.children[slot] instanceof Branch child) {
                 descend(layer, child, childStraddles, childInside);
             } else {
-                found.add(new Found(layer, branch, slot, childInside, bin));
+                found.add(new Counted(layer, branch, slot, childInside, bin));
                 work += whole ? 1 : SCAN_WORK + (childInside ? 0 : sieve.work()) + tileWork(branch.boxes, slot);
             }
         }
@@ -154,7 +147,7 @@ final class GridSearch {
         return SCAN_WORK * (int) Math.min(Block.MAX_ROWS, across * across);
     }
 
-    private void count(Found each) {
+    private void count(Counted each) {
         Node node = each.parent.children[each.slot];
         if (node instanceof Block block) {
             scan(each, block);
@@ -163,12 +156,12 @@ final class GridSearch {
         } else {
             // Names that share the key at which the page stops can lie on both sides of a node's end.
             for (int slot = 0; slot < node.size; slot++) {
-                count(new Found(each.layer, (Branch) node, slot, true, each.bin));
+                count(new Counted(each.layer, (Branch) node, slot, true, each.bin));
             }
         }
     }
 
-    private void scan(Found each, Block block) {
+    private void scan(Counted each, Block block) {
         long rows = RowSets.range(block.rank(start), block.rank(stop));
         if (!each.inside && rows != 0) {
             rows = sieve.select(each.parent, each.slot, rows);
@@ -179,17 +172,14 @@ final class GridSearch {
             addAtMiddle(each, Long.bitCount(rows));
             return;
         }
-        Packs.Field lats = block.lats();
-        Packs.Field lons = block.lons();
-        int headers = block.headerAt(0);
-        int step = block.headerBytes();
+        Prefetch.heads(block, rows);
         for (; rows != 0; rows &= rows - 1) {
-            int header = headers + step * Long.numberOfTrailingZeros(rows);
-            counts.add(1, lats.degrees(block.data, header), lons.degrees(block.data, header));
+            int row = Long.numberOfTrailingZeros(rows);
+            counts.add(1, block.lat(row), block.lon(row));
         }
     }
 
-    private static void addAtMiddle(Found each, long rows) {
+    private static void addAtMiddle(Counted each, long rows) {
         double[] boxes = each.parent.boxes;
         requireNonNull(each.bin)
                 .add(

@@ -1,6 +1,7 @@
 package dev.meander.index;
 
 import dev.meander.geo.Key;
+import dev.meander.protocol.RowGroup;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Each search makes its own: storing references in a long-lived array costs the collector more than a new one does.
  */
 final class Hits {
+    static final Hits NONE = new Hits(false, false);
+
     private static final int FIRST_CAPACITY = 12;
 
     int size;
     Layer[] layers = new Layer[FIRST_CAPACITY];
     Block[] blocks = new Block[FIRST_CAPACITY];
     long[] rows = new long[FIRST_CAPACITY];
+
+    /** See {@link Columns#lengths}. */
+    long[] lengths = new long[FIRST_CAPACITY];
 
     private boolean withValues;
     private boolean withAttributes;
@@ -52,6 +58,7 @@ final class Hits {
             layers = Arrays.copyOf(layers, 2 * size);
             blocks = Arrays.copyOf(blocks, 2 * size);
             rows = Arrays.copyOf(rows, 2 * size);
+            lengths = Arrays.copyOf(lengths, 2 * size);
         }
         layers[size] = layer;
         blocks[size++] = block;
@@ -61,9 +68,15 @@ final class Hits {
     void makeBare() {
         withAttributes = false;
         withValues = false;
+        weigh();
+    }
+
+    /** Brings the lengths and bytes up to date with {@link #rows}. */
+    void weigh() {
         bytes = 0;
         for (int i = 0; i < size; i++) {
-            bytes += bytes(blocks[i], rows[i]);
+            lengths[i] = blocks[i].lengths(rows[i]);
+            bytes += bytes(i, rows[i], lengths[i]);
         }
     }
 
@@ -96,10 +109,9 @@ final class Hits {
             boolean lowest = kept == 0;
             for (int i = 0; i < size; i++) {
                 if (undecided[i] != 0) {
-                    // Rows share their pack's packing, which must count once: too high a sum would drop earlier parts.
+                    // Rows share the start of a group, which must count once: too high a sum would drop earlier parts.
                     long taken = rows[i] & (Long.lowestOneBit(undecided[i]) - 1);
-                    upToPivot +=
-                            bytes(blocks[i], taken | (undecided[i] & upTo(blocks[i], pivot))) - bytes(blocks[i], taken);
+                    upToPivot += bytes(i, taken | (undecided[i] & upTo(blocks[i], pivot))) - bytes(i, taken);
                     lowest = lowest && (undecided[i] & RowSets.first(blocks[i].rank(pivot))) == 0;
                 }
             }
@@ -118,15 +130,29 @@ final class Hits {
         return stop;
     }
 
-    private int bytes(Block block, long chosen) {
-        return chosen == 0
-                ? 0
-                : block.packBytes(chosen, withValues) + (withAttributes ? block.attributePackBytes(chosen) : 0);
+    private int bytes(int hit, long chosen) {
+        return bytes(hit, chosen, blocks[hit].lengths(chosen));
+    }
+
+    /** As if each block began a group, and any group had attributes. */
+    private int bytes(int hit, long chosen, long theirLengths) {
+        if (chosen == 0) {
+            return 0;
+        }
+        return RowGroup.SIZES_BYTES
+                + layers[hit].nameBytes.length
+                + Columns.headBytes(theirLengths)
+                + (withValues ? Columns.valueBytes(theirLengths) : 0)
+                + (withAttributes
+                        ? RowGroup.LENGTH_BYTES * Long.bitCount(chosen) + blocks[hit].attributeBytes(chosen)
+                        : 0);
     }
 
     void choose(int hit, long chosen) {
-        bytes += bytes(blocks[hit], chosen) - bytes(blocks[hit], rows[hit]);
+        bytes -= bytes(hit, rows[hit], lengths[hit]);
         rows[hit] = chosen;
+        lengths[hit] = blocks[hit].lengths(chosen);
+        bytes += bytes(hit, chosen, lengths[hit]);
     }
 
     private static long upTo(Block block, Key key) {

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** The items of one layer in one range. */
 final class Layer {
     /** This object, its name, its hasher and its entry in the range's map. */
-    private static final int OBJECT_BYTES = 168;
+    private static final int OBJECT_BYTES = 192;
 
     final String name;
+    final byte[] nameBytes;
     /** Tells the same id in two layers apart, in a table of {@link IdHash}es. */
     final long idHashOffset;
 
@@ -21,8 +22,8 @@ final class Layer {
 
     Layer(String name, NameHash hasher) {
         this.name = name;
-        byte[] bytes = name.getBytes(UTF_8);
-        this.idHashOffset = 2 * IdHash.of(bytes, 0, bytes.length);
+        this.nameBytes = name.getBytes(UTF_8);
+        this.idHashOffset = 2 * IdHash.of(nameBytes, 0, nameBytes.length);
         this.hasher = hasher;
     }
 
@@ -92,7 +93,7 @@ final class Layer {
     }
 
     long memoryBytes() {
-        return OBJECT_BYTES + 2L * name.length() + root.memoryBytes();
+        return OBJECT_BYTES + 3L * name.length() + root.memoryBytes();
     }
 
     private void shorten() {

@@ -38,28 +38,22 @@ final class NearestSearch {
 
     private boolean gaveUp;
 
-    NearestSearch(
-            Vicinity area,
-            Selection selection,
-            Collection<String> layerNames,
-            int limit,
-            Scored scratch,
-            Hits hits,
-            SpanSet answered) {
+    NearestSearch(Search search, Vicinity area, Kernels kernels, Candidates candidates, Hits hits, SpanSet answered) {
         this.area = area;
         this.circle = area.circle();
-        this.selection = selection;
-        this.layerNames = layerNames;
-        this.limit = limit;
-        Ruler ruler = new Ruler(circle);
-        this.candidates = new Candidates(circle, ruler, limit, hits, scratch);
-        this.frontier = new Frontier(ruler, selection, candidates);
+        this.selection = Selection.of(search, kernels);
+        this.layerNames = search.layers();
+        this.limit = search.limit();
+        this.candidates = candidates;
+        candidates.begin(circle, limit, kernels, hits);
+        this.frontier = new Frontier(new Ruler(circle, kernels), selection, candidates);
         this.answered = answered;
     }
 
     /** Returns the distance of the last row if the limit was reached, how far it had come if it {@link #gaveUp}, and otherwise the circle's radius. */
     double run(Survey survey) {
         double meters = takeNearest(survey);
+        candidates.end();
         if (absent.isEmpty()) {
             return meters;
         }
@@ -80,12 +74,12 @@ final class NearestSearch {
     private double takeNearest(Survey survey) {
         openHome(survey);
         while (true) {
-            int mostScore = Math.min(candidates.reachScore(), Ruler.mostScore(horizon));
+            int mostScore = Ruler.score(Math.min(candidates.reachMeters(), horizon));
             if (frontier.leastScore() > mostScore) {
                 candidates.trim();
                 if (candidates.reachMeters() <= horizon) {
                     candidates.finish();
-                    return candidates.reachMeters();
+                    return candidates.lastMeters();
                 }
                 widen(survey);
             } else if (selection.work() > MAX_WORK + limit) {
@@ -122,7 +116,7 @@ final class NearestSearch {
             horizon = circle.radiusMeters();
             return;
         }
-        int found = candidates.countUpTo(Ruler.mostScore(horizon));
+        int found = candidates.countUpTo(Ruler.score(horizon));
         double step = Math.clamp(Math.sqrt(limit / (found + 1.0)), 1.5, 4);
         double start = Math.max(0, selection.afterMeters);
         horizon = Math.min(candidates.reachMeters(), start + Math.max(FIRST_HORIZON_METERS, step * (horizon - start)));

@@ -1,7 +1,6 @@
 package dev.meander.index;
 
 import dev.meander.protocol.Fingerprints;
-import dev.meander.protocol.ItemName;
 import java.util.function.LongPredicate;
 
 /** Finds out whether two trees of one layer may hold the same name, by the hashes of their ids. */
@@ -13,19 +12,18 @@ final class Overlap {
             return between(other, one);
         }
         Fingerprints ids = new Fingerprints(Math.toIntExact(one.count()));
-        byte[] scratch = new byte[ItemName.MAX_ID_BYTES];
-        anyHash(one, scratch, hash -> {
+        anyHash(one, hash -> {
             ids.add(hash);
             return false;
         });
-        return anyHash(other, scratch, ids::contains);
+        return anyHash(other, ids::contains);
     }
 
-    private static boolean anyHash(Node node, byte[] scratch, LongPredicate test) {
+    private static boolean anyHash(Node node, LongPredicate test) {
         for (int i = 0; i < node.size; i++) {
             boolean found = switch (node) {
-                case Branch branch -> anyHash(branch.children[i], scratch, test);
-                case Block block -> test.test(block.idHash(i, scratch));
+                case Branch branch -> anyHash(branch.children[i], test);
+                case Block block -> test.test(block.idHash(i));
             };
             if (found) {
                 return true;

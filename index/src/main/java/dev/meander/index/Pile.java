@@ -1,7 +1,5 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.geo.Key;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,23 +8,21 @@ import org.jspecify.annotations.Nullable;
 final class Pile implements Comparable<Pile> {
     final int hit;
     final long rows;
-    final int score;
     final double meters;
 
     private final Hits hits;
     private @Nullable Key key;
 
-    Pile(Hits hits, int hit, long rows, int score, double meters) {
+    Pile(Hits hits, int hit, long rows, double meters) {
         this.hits = hits;
         this.hit = hit;
         this.rows = rows;
-        this.score = score;
         this.meters = meters;
     }
 
     /** Some of its rows. */
     Pile only(long some) {
-        return some == rows ? this : new Pile(hits, hit, some, score, meters);
+        return some == rows ? this : new Pile(hits, hit, some, meters);
     }
 
     /** Dear, so to be asked only when distances tie. */
@@ -45,8 +41,7 @@ final class Pile implements Comparable<Pile> {
         }
         int order = key().compareTo(other.key());
         if (order == 0) {
-            order = Arrays.compareUnsigned(
-                    hits.layers[hit].name.getBytes(UTF_8), hits.layers[other.hit].name.getBytes(UTF_8));
+            order = Arrays.compareUnsigned(hits.layers[hit].nameBytes, hits.layers[other.hit].nameBytes);
         }
         return order != 0 ? order : hits.blocks[hit].compareId(row(), hits.blocks[other.hit], other.row());
     }

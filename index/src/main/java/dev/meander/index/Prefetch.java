@@ -39,7 +39,7 @@ final class Prefetch {
      *
      * @param unread those of which, if they are blocks, only the objects are wanted
      */
-    static void nodes(Node[] nodes, long slots, long unread, boolean withIds) {
+    static void nodes(Node[] nodes, long slots, long unread) {
         int sum = 0;
         long read = slots;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
@@ -50,16 +50,13 @@ final class Prefetch {
         for (long rest = read; rest != 0; rest &= rest - 1) {
             Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? block.data.length + block.data[block.packingAt()]
+                    ? block.data[0]
                     : ((Branch) child).boxes.length + ((Branch) child).children.length;
         }
         for (long rest = read; rest != 0; rest &= rest - 1) {
             Node child = nodes[Long.numberOfTrailingZeros(rest)];
             sum += child instanceof Block block
-                    ? lines(
-                            block.data,
-                            block.offsetAt(0),
-                            withIds ? block.tailAt(block.size) : block.headerAt(block.size))
+                    ? lines(block.data, 0, block.cellsAt())
                     : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
         }
         keep(sum);
@@ -85,24 +82,19 @@ final class Prefetch {
         keep(sum);
     }
 
-    /** The positions of these rows of each of the first so many blocks, whose objects have been fetched. */
+    /** The points and starts of those of the first so many blocks that have any of these rows. */
     static void positions(Node[] nodes, long[] rows, int count) {
         long slots = 0;
         for (int slot = 0; slot < count; slot++) {
             slots |= (rows[slot] | -rows[slot]) >>> 63 << slot;
         }
+        nodes(nodes, slots, 0);
+    }
+
+    static void heads(Block block, long rows) {
         int sum = 0;
-        for (long rest = slots; rest != 0; rest &= rest - 1) {
-            int slot = Long.numberOfTrailingZeros(rest);
-            Block block = (Block) nodes[slot];
-            sum += block.data[block.packingAt()]
-                    + block.data[block.headerAt(Long.numberOfTrailingZeros(rows[slot]) + 1) - 1]
-                    + block.data[block.headerAt(Long.SIZE - Long.numberOfLeadingZeros(rows[slot])) - 1];
-        }
-        for (long rest = slots; rest != 0; rest &= rest - 1) {
-            int slot = Long.numberOfTrailingZeros(rest);
-            Block block = (Block) nodes[slot];
-            sum += Long.bitCount(rows[slot]) > 2 ? lines(block.data, block.headerAt(0), block.headerAt(block.size)) : 0;
+        for (long rest = rows; rest != 0; rest &= rest - 1) {
+            sum += block.data[block.headAt(Long.numberOfTrailingZeros(rest))];
         }
         keep(sum);
     }

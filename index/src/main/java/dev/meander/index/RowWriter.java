@@ -1,157 +1,148 @@
 package dev.meander.index;
 
-import static dev.meander.index.RowSets.laterRuns;
-import static dev.meander.index.RowSets.runEnd;
-import static dev.meander.index.RowSets.runStart;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.UnsafeByteOperations;
-import dev.meander.protocol.Packs;
-import dev.meander.wire.LayerRows;
-import dev.meander.wire.QueryReply;
+import dev.meander.protocol.RowGroup;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Copies chosen rows into a reply, a pack for each block, through one buffer that the next reply overwrites. */
+/** Copies chosen rows into a reply, as a {@link RowGroup} for each layer. */
 final class RowWriter {
-    private static final int KEPT_BYTES = 2 << 20;
-    private static final int PREFETCHED_BYTES = 256;
-    /** Blocks fetched at once, ahead of their copy. They fit the first cache. */
-    private static final int WINDOW = 16;
+    private static final int PREFETCHED_BYTES = Integer.getInteger("pre", 256);
 
-    private byte[] buffer = new byte[64 << 10];
+    /** Blocks fetched at once, ahead of their copy. They fit the first cache. */
+    private static final int WINDOW = Integer.getInteger("win", 16);
+
+    private final Hits hits;
+    private final ByteBuffer out;
+
+    /** For each hit, the next one of its layer, or the number of hits. Null if they are all of one layer. */
+    private final int[] nexts;
+
     // The hits that were fetched last.
     private int fetchedFrom;
     private int fetchedTo;
 
-    void write(Hits hits, QueryReply.Builder reply) {
-        int most = Math.toIntExact(hits.bytes() + Packs.SPILL_BYTES);
-        if (most > buffer.length || (buffer.length > KEPT_BYTES && most <= KEPT_BYTES / 2)) {
-            buffer = new byte[most + most / 4];
-        }
-        // Hits come in stretches of one layer of one range. Each leads to the next with the same name, or to the end.
-        Map<String, Integer> firsts = new HashMap<>(4);
-        int[] nexts = new int[hits.size];
-        for (int i = hits.size - 1; i >= 0; i--) {
-            if (i == 0 || hits.layers[i] != hits.layers[i - 1]) {
-                nexts[i] = requireNonNullElse(firsts.put(hits.layers[i].name, i), hits.size);
-            }
-        }
-        int at = 0;
-        fetchedTo = 0;
-        for (Map.Entry<String, Integer> layer : firsts.entrySet()) {
-            int start = at;
-            for (int first = layer.getValue(); first < hits.size; first = nexts[first]) {
-                at = writeStretch(hits, first, at);
-            }
-            if (at > start) {
-                reply.addLayers(LayerRows.newBuilder()
-                        .setLayer(layer.getKey())
-                        .setPacks(UnsafeByteOperations.unsafeWrap(buffer, start, at - start)));
-            }
+    // Where the next row's parts go.
+    private int headTo;
+    private int valueTo;
+    private int lengthTo;
+    private int attributesTo;
+
+    private RowWriter(Hits hits, ByteBuffer out) {
+        this.hits = hits;
+        this.out = out;
+        this.nexts = new int[hits.size];
+    }
+
+    static void write(Hits hits, ByteBuffer out) {
+        if (hits.size > 0) {
+            new RowWriter(hits, out.order(ByteOrder.LITTLE_ENDIAN)).writeGroups();
         }
     }
 
-    /** Returns where its packs end. */
-    private int writeStretch(Hits hits, int first, int start) {
-        int at = start;
-        for (int i = first; i < hits.size && hits.layers[i] == hits.layers[first]; i++) {
+    /** A layer's hits come in a stretch for each range. */
+    private void writeGroups() {
+        Map<String, Integer> firsts = null;
+        int next = hits.size;
+        for (int i = hits.size - 1; i >= 0; i--) {
+            if (i + 1 < hits.size && !hits.layers[i].name.equals(hits.layers[i + 1].name)) {
+                firsts = firsts == null ? new HashMap<>() : firsts;
+                firsts.put(hits.layers[i + 1].name, i + 1);
+                next = requireNonNullElse(firsts.remove(hits.layers[i].name), hits.size);
+            }
+            nexts[i] = next;
+            next = i;
+        }
+        writeGroup(0);
+        if (firsts != null) {
+            firsts.values().forEach(this::writeGroup);
+        }
+    }
+
+    private void writeGroup(int first) {
+        int rows = 0;
+        long lengths = 0;
+        int attributes = 0;
+        for (int i = first; i < hits.size; i = nexts[i]) {
+            rows += Long.bitCount(hits.rows[i]);
+            lengths += hits.lengths[i];
+            attributes += hits.withAttributes() ? hits.blocks[i].attributeBytes(hits.rows[i]) : 0;
+        }
+        if (rows == 0) {
+            return;
+        }
+        int heads = Columns.headBytes(lengths);
+        int values = hits.withValues() ? Columns.valueBytes(lengths) : 0;
+        RowGroup.putStart(out, hits.layers[first].nameBytes, rows, heads, values, attributes);
+        headTo = out.position();
+        valueTo = headTo + heads;
+        lengthTo = valueTo + values;
+        attributesTo = lengthTo + (attributes == 0 ? 0 : RowGroup.LENGTH_BYTES * rows);
+        for (int i = first; i < hits.size; i = nexts[i]) {
             if (i < fetchedFrom || i >= fetchedTo) {
                 fetchedFrom = i;
                 fetchedTo = Math.min(hits.size, i + WINDOW);
-                prefetch(hits, fetchedFrom, fetchedTo);
+                prefetch(values > 0);
             }
-            if (hits.rows[i] != 0) {
-                int pack = at;
-                at = hits.withValues()
-                        ? writeWithValues(hits.blocks[i], hits.rows[i], at)
-                        : writeBare(hits.blocks[i], hits.rows[i], at);
-                at = hits.withAttributes() ? writeAttributes(hits.blocks[i], hits.rows[i], pack, at) : at;
+            copyRuns(hits.blocks[i], hits.rows[i], values > 0);
+            if (attributes > 0) {
+                copyAttributes(hits.blocks[i], hits.rows[i]);
             }
         }
-        return at;
+        out.position(attributesTo);
     }
 
-    /** Returns where the pack ends. */
-    private int writeBare(Block block, long rows, int pack) {
-        int count = Long.bitCount(rows);
-        int packing = pack + Packs.SIZES_BYTES;
-        int headersTo = packing + block.headerAt(0) - block.packingAt();
-        int tailsStart = headersTo + block.headerBytes() * count;
-        int tailsTo = tailsStart;
-        copy(block, block.packingAt(), block.headerAt(0), packing);
-        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-            headersTo = copy(block, block.headerAt(runStart(rest)), block.headerAt(runEnd(rest)), headersTo);
-            tailsTo = block.copyTails(runStart(rest), runEnd(rest), buffer, tailsTo);
+    private void copyRuns(Block block, long rows, boolean withValues) {
+        long lasts = block.runLasts(rows);
+        for (long firsts = block.runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
+            int from = Long.numberOfTrailingZeros(firsts);
+            int last = Long.numberOfTrailingZeros(lasts);
+            headTo = copy(block.data, block.headAt(from), block.headEnd(last), headTo);
+            if (withValues) {
+                valueTo = copy(block.data, block.valueAt(from), block.valueEnd(last), valueTo);
+            }
         }
-        Packs.putSizes(buffer, pack, count, tailsTo - tailsStart, 0);
-        return tailsTo;
     }
 
-    /** Ids go whole. A client shows an id and its value in one array, and would have to copy the values for that. */
-    private int writeWithValues(Block block, long rows, int pack) {
-        int count = Long.bitCount(rows);
-        int valueBytes = Columns.valueBytes(block.lengths(rows));
-        int headersTo = pack + Packs.SIZES_BYTES + Packs.PACKING_BYTES;
-        int idsStart = headersTo + block.headerBytes() * count;
-        int idsTo = idsStart;
-        Packs.copyWithoutPrefix(block.data, block.packingAt(), buffer, pack + Packs.SIZES_BYTES);
-        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-            int from = runStart(rest);
-            int to = runEnd(rest);
-            headersTo = copy(block, block.headerAt(from), block.headerAt(to), headersTo);
-            idsTo = block.copyIds(from, to, buffer, idsTo);
+    private void copyAttributes(Block block, long rows) {
+        byte[] column = block.attributes;
+        for (long rest = rows; rest != 0; rest &= rest - 1, lengthTo += RowGroup.LENGTH_BYTES) {
+            out.putChar(lengthTo, (char) block.attributeBytesOf(Long.numberOfTrailingZeros(rest)));
         }
-        Packs.putSizes(buffer, pack, count, idsTo - idsStart, valueBytes);
-        return valueBytes == 0 ? idsTo : writeValues(block, rows, idsTo);
-    }
-
-    private int writeAttributes(Block block, long rows, int pack, int start) {
-        if (block.attributes == null || block.attributePackBytes(rows) == 0) {
-            return start;
+        for (long rest = rows; column != null && rest != 0; rest = RowSets.laterRuns(rest)) {
+            int from = AttributeColumn.start(column, block.size, RowSets.runStart(rest));
+            attributesTo =
+                    copy(column, from, AttributeColumn.start(column, block.size, RowSets.runEnd(rest)), attributesTo);
         }
-        Packs.markAttributes(buffer, pack);
-        return AttributeColumn.copy(block.attributes, block.size, rows, buffer, start);
     }
 
-    /** Their lengths first. */
-    private int writeValues(Block block, long rows, int start) {
-        int lengthTo = start;
-        int valuesTo = start + Packs.LENGTH_BYTES * Long.bitCount(rows);
-        for (long rest = rows; rest != 0; rest = laterRuns(rest)) {
-            int from = Columns.valueBytes(block.offset(runStart(rest)));
-            int to = Columns.valueBytes(block.offset(runEnd(rest)));
-            lengthTo = block.copyValueLengths(runStart(rest), runEnd(rest), buffer, lengthTo);
-            valuesTo = copy(block, from, to, valuesTo);
-        }
-        return valuesTo;
-    }
-
-    private int copy(Block block, int from, int to, int at) {
-        System.arraycopy(block.data, from, buffer, at, to - from);
+    private int copy(byte[] bytes, int from, int to, int at) {
+        out.put(at, bytes, from, to - from);
         return at + to - from;
     }
 
-    /** What the search has not read: whole blocks, and the start of each run of values. */
-    private static void prefetch(Hits hits, int first, int end) {
+    /** What the search has not read: the starts of whole blocks, all heads, and the beginning of each run of values. */
+    private void prefetch(boolean withValues) {
         int sum = 0;
-        for (int i = first; i < end; i++) {
+        for (int i = fetchedFrom; i < fetchedTo; i++) {
             Block block = hits.blocks[i];
-            sum += hits.rows[i] == 0 ? 0 : block.data[block.packingAt()];
+            sum += hits.rows[i] == 0 ? 0 : block.headAt(0) + block.headAt(block.size);
         }
-        for (int i = first; i < end; i++) {
+        for (int i = fetchedFrom; i < fetchedTo; i++) {
             Block block = hits.blocks[i];
-            if (Long.bitCount(hits.rows[i]) == block.size) {
-                int from = hits.withValues() ? block.offsetAt(0) : block.packingAt();
-                sum += Prefetch.lines(block.data, from, block.tailAt(block.size));
-            }
-        }
-        for (int i = first; i < end && hits.withValues(); i++) {
-            Block block = hits.blocks[i];
-            for (long rest = hits.rows[i]; rest != 0; rest = laterRuns(rest)) {
-                int from = Columns.valueBytes(block.offset(runStart(rest)));
-                int to = Columns.valueBytes(block.offset(runEnd(rest)));
-                sum += Prefetch.lines(block.data, from, Math.min(to, from + PREFETCHED_BYTES));
+            long lasts = block.runLasts(hits.rows[i]);
+            for (long firsts = block.runFirsts(hits.rows[i]); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
+                int from = Long.numberOfTrailingZeros(firsts);
+                int last = Long.numberOfTrailingZeros(lasts);
+                int head = block.headAt(from);
+                sum += Prefetch.lines(block.data, head, Math.min(block.headEnd(last), head + PREFETCHED_BYTES));
+                if (withValues) {
+                    int value = block.valueAt(from);
+                    sum += Prefetch.lines(block.data, value, Math.min(block.valueEnd(last), value + PREFETCHED_BYTES));
+                }
             }
         }
         Prefetch.keep(sum);

@@ -1,11 +1,64 @@
 package dev.meander.index;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
+import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 
-/** A search for rows. */
-public record Search(QueryRequest request, Area area) {
+/**
+ * A search for rows. Its parts are those of a {@link QueryRequest}.
+ *
+ * @param layers distinct
+ */
+public record Search(
+        Area area,
+        Collection<String> layers,
+        int limit,
+        boolean withValues,
+        boolean withAttributes,
+        int pageBytes,
+        ByteString where,
+        ByteString after,
+        List<Place> readUpTo) {
     public static Search of(QueryRequest request, Area area) {
-        return new Search(request, area);
+        return new Search(
+                area,
+                distinct(request.getLayersList()),
+                request.getLimit(),
+                !request.getWithoutValues(),
+                !request.getWithoutAttributes(),
+                pageBytes(request.getPageBytes()),
+                request.getWhere(),
+                request.getAfter(),
+                request.getReadUpToList());
+    }
+
+    /** The first page of a circle, without a filter. */
+    public static Search plain(
+            Circle circle, List<String> layers, int limit, boolean withValues, boolean withAttributes, int pageBytes) {
+        return new Search(
+                circle,
+                distinct(layers),
+                limit,
+                withValues,
+                withAttributes,
+                pageBytes(pageBytes),
+                ByteString.EMPTY,
+                ByteString.EMPTY,
+                List.of());
+    }
+
+    private static Collection<String> distinct(List<String> layers) {
+        return layers.size() > 1 ? new LinkedHashSet<>(layers) : layers;
+    }
+
+    private static int pageBytes(int asked) {
+        return asked == 0
+                ? Searcher.DEFAULT_PAGE_BYTES
+                : (int) Math.min(Integer.toUnsignedLong(asked), Searcher.MAX_PAGE_BYTES);
     }
 }

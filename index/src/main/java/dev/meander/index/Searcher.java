@@ -1,14 +1,13 @@
 package dev.meander.index;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Area;
 import dev.meander.geo.Span;
-import dev.meander.geo.SpanSet;
 import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
-import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.nio.ByteBuffer;
 
 /** Answers queries from the indexes of one server. It reuses its buffers, so it serves one thread. */
 public final class Searcher {
@@ -18,69 +17,85 @@ public final class Searcher {
     /** A nearest search cannot stop halfway, so past this size it leaves out values and attributes. */
     public static final int MAX_NEAREST_BYTES = 8 << 20;
 
-    private final Scored scratch = new Scored(0);
-    private final RowWriter writer = new RowWriter();
+    private static final int KEPT_BYTES = 2 << 20;
+
+    private final Kernels kernels = VectorWarmUp.ON ? new VectorKernels() : new PlainKernels();
+    private final Candidates candidates = new Candidates();
+    private ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
 
     /**
-     * Fills in the reply's layers or grid, answered, may_repeat, page_full and gave_up_at_m. The rows are valid until the next search.
+     * Fills in the reply's rows or grid, answered, may_repeat, page_full, read_up_to and gave_up_at_m. The rows are valid until
+     * the next search.
      *
-     * @return the distance of the last row if a limit was reached, and the request's radius otherwise
-     * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
+     * @return see {@link Found#radiusMeters}
      */
     public double search(QueryRequest request, Area area, Ground ground, QueryReply.Builder reply) {
-        Collection<String> layers =
-                request.getLayersCount() > 1 ? new LinkedHashSet<>(request.getLayersList()) : request.getLayersList();
-        SpanSet answered = new SpanSet();
-        double radius = area instanceof Vicinity near ? near.circle().radiusMeters() : request.getRadiusM();
-        Hits hits = new Hits(!request.getWithoutValues(), !request.getWithoutAttributes());
-        Selection selection = Selection.of(request, area);
-        int limit = request.getLimit();
-        if (request.hasGridZoom()) {
-            GridSearch search = new GridSearch(area, selection, layers, request.getGridZoom(), reply, answered);
-            reply.setPageFull(!search.run(new Survey(ground)));
-        } else if (limit == 0) {
-            AreaSearch search = new AreaSearch(area, selection, layers, pageBytes(request), hits, answered);
-            reply.setPageFull(!search.run(new Survey(ground))).setMayRepeat(search.mayRepeat());
-            if (hits.bytes() > pageBytes(request)) {
-                SharedKey.cut(hits, request, pageBytes(request), answered, reply);
-            }
-        } else {
-            NearestSearch search =
-                    new NearestSearch(vicinity(request, area), selection, layers, limit, scratch, hits, answered);
-            radius = search.run(new Survey(ground));
-            if (search.gaveUp()) {
-                reply.setGaveUpAtM(radius);
-                return radius;
-            }
-            if (hits.bytes() > MAX_NEAREST_BYTES) {
-                hits.makeBare();
-                reply.setPageFull(true);
-            }
+        Search search = Search.of(request, area);
+        Found found =
+                request.hasGridZoom() ? count(search, request.getGridZoom(), ground, reply) : find(search, ground);
+        if (found.gaveUp) {
+            reply.setGaveUpAtM(found.radiusMeters);
+            return found.radiusMeters;
         }
-        writer.write(hits, reply);
-        for (Span span : answered.spans()) {
+        int most = found.mostBytes();
+        if (most > buffer.capacity() || (buffer.capacity() > KEPT_BYTES && most <= KEPT_BYTES / 2)) {
+            buffer = ByteBuffer.allocate(most + most / 4);
+        }
+        found.copyTo(buffer.clear());
+        reply.setRowGroups(UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position()))
+                .setPageFull(found.pageFull)
+                .setMayRepeat(found.mayRepeat);
+        if (found.readUpTo != null) {
+            reply.setReadUpTo(found.readUpTo);
+        }
+        for (Span span : found.answered.spans()) {
             reply.addAnswered(Wire.of(span));
         }
-        return radius;
+        return found.radiusMeters;
     }
 
+    /** @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre */
     public Found find(Search search, Ground ground) {
-        Found found = new Found();
-        search(search.request(), search.area(), ground, found.reply);
+        Found found = begin(search);
+        if (search.limit() == 0) {
+            AreaSearch page = new AreaSearch(search, kernels, found.hits, found.answered);
+            found.pageFull = !page.run(new Survey(ground));
+            found.mayRepeat = page.mayRepeat();
+            if (found.hits.bytes() > search.pageBytes()) {
+                SharedKey.cut(search, found);
+            }
+        } else {
+            NearestSearch nearest =
+                    new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);
+            found.radiusMeters = nearest.run(new Survey(ground));
+            found.gaveUp = nearest.gaveUp();
+            if (found.hits.bytes() > MAX_NEAREST_BYTES) {
+                found.hits.makeBare();
+                found.pageFull = true;
+            }
+        }
         return found;
     }
 
-    private static int pageBytes(QueryRequest request) {
-        long asked = Integer.toUnsignedLong(request.getPageBytes());
-        return asked == 0 ? DEFAULT_PAGE_BYTES : (int) Math.min(asked, MAX_PAGE_BYTES);
+    private Found count(Search search, int zoom, Ground ground, QueryReply.Builder reply) {
+        Found found = begin(search);
+        found.pageFull = !new GridSearch(search, kernels, zoom, reply, found.answered).run(new Survey(ground));
+        return found;
     }
 
-    private static Vicinity vicinity(QueryRequest request, Area area) {
-        long limit = Integer.toUnsignedLong(request.getLimit());
+    private static Found begin(Search search) {
+        Found found = new Found(search);
+        found.radiusMeters =
+                search.area() instanceof Vicinity near ? near.circle().radiusMeters() : 0;
+        return found;
+    }
+
+    private static Vicinity vicinity(Search search) {
+        long limit = Integer.toUnsignedLong(search.limit());
         if (limit > MAX_LIMIT) {
             throw new IllegalArgumentException("limit must be at most " + MAX_LIMIT + ", not " + limit);
         }
-        if (area instanceof Vicinity near) {
+        if (search.area() instanceof Vicinity near) {
             return near;
         }
         throw new IllegalArgumentException("a limit needs a centre");

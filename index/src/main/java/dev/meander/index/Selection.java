@@ -1,11 +1,9 @@
 package dev.meander.index;
 
-import dev.meander.geo.Area;
 import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Vicinity;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
-import dev.meander.wire.QueryRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +22,22 @@ final class Selection {
     private int work;
 
     /** @param shape null if the search tests positions itself */
-    private Selection(Filter filter, @Nullable Area shape, @Nullable EarlierPages passed) {
+    private Selection(Filter filter, @Nullable Sieve shape, @Nullable EarlierPages passed) {
         this.filter = filter;
         this.rowFilter = filter.isEmpty() ? null : new RowFilter(filter);
-        this.shape = shape == null ? null : Sieve.of(shape);
+        this.shape = shape;
         this.passed = passed;
         this.afterMeters = passed == null ? -1 : passed.meters;
     }
 
     /** A search with a limit leaves its shape to this. */
-    static Selection of(QueryRequest request, Area area) {
+    static Selection of(Search search, Kernels kernels) {
+        boolean limited = search.limit() != 0;
         return new Selection(
-                Filter.of(request.getWhere()),
-                request.getLimit() != 0 && area instanceof ClippedCircle clipped ? clipped.shape() : null,
-                area instanceof Vicinity near && !request.getAfter().isEmpty()
-                        ? new EarlierPages(near.circle(), Bookmark.of(request.getAfter()), request.getLimit() != 0)
+                Filter.of(search.where()),
+                limited && search.area() instanceof ClippedCircle clipped ? Sieve.of(clipped.shape(), kernels) : null,
+                search.area() instanceof Vicinity near && !search.after().isEmpty()
+                        ? new EarlierPages(near.circle(), Bookmark.of(search.after()), limited, kernels)
                         : null);
     }
 
@@ -59,7 +58,7 @@ final class Selection {
     /** Keeps those rows of the first so many blocks that match the filter, and fetches their positions. */
     void match(Node[] blocks, long[] rows, int count) {
         if (rowFilter == null) {
-            Prefetch.nodes(blocks, RowSets.first(count), 0, false);
+            Prefetch.nodes(blocks, RowSets.first(count), 0);
             return;
         }
         Prefetch.attributes(blocks, RowSets.first(count));

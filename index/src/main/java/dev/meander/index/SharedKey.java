@@ -1,14 +1,9 @@
 package dev.meander.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
-import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Place;
-import dev.meander.wire.QueryReply;
-import dev.meander.wire.QueryRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,10 +18,11 @@ final class SharedKey {
     private SharedKey() {}
 
     /** For hits that are over the page, which happens only when they all have one key. */
-    static void cut(Hits hits, QueryRequest request, int pageBytes, SpanSet answered, QueryReply.Builder reply) {
+    static void cut(Search search, Found found) {
+        Hits hits = found.hits;
         List<Row> rows = takeRows(hits);
         Key key = hits.blocks[rows.getFirst().hit].key(rows.getFirst().row);
-        for (Place read : request.getReadUpToList()) {
+        for (Place read : search.readUpTo()) {
             ItemName last = ItemName.of(read.getName());
             if (last.groundKey(read.getCell()).equals(key)) {
                 rows.removeIf(row -> row.name.compareTo(last) <= 0);
@@ -34,16 +30,17 @@ final class SharedKey {
         }
         rows.sort(Comparator.comparing(Row::name));
         int taken = 0;
-        for (; taken < rows.size() && hits.bytes() < pageBytes; taken++) {
+        for (; taken < rows.size() && hits.bytes() < search.pageBytes(); taken++) {
             Row row = rows.get(taken);
             hits.choose(row.hit, hits.rows[row.hit] | 1L << row.row);
         }
         if (taken < rows.size()) {
-            answered.remove(new Span(key, Key.END));
-            reply.setPageFull(true)
-                    .setReadUpTo(Place.newBuilder()
-                            .setCell(key.cell())
-                            .setName(rows.get(taken - 1).name.toWire()));
+            found.answered.remove(new Span(key, Key.END));
+            found.pageFull = true;
+            found.readUpTo = Place.newBuilder()
+                    .setCell(key.cell())
+                    .setName(rows.get(taken - 1).name.toWire())
+                    .build();
         }
     }
 
@@ -51,7 +48,7 @@ final class SharedKey {
     private static List<Row> takeRows(Hits hits) {
         List<Row> rows = new ArrayList<>();
         for (int hit = 0; hit < hits.size; hit++) {
-            byte[] layer = hits.layers[hit].name.getBytes(UTF_8);
+            byte[] layer = hits.layers[hit].nameBytes;
             for (long rest = hits.rows[hit]; rest != 0; rest &= rest - 1) {
                 int row = Long.numberOfTrailingZeros(rest);
                 rows.add(new Row(ItemName.of(layer, hits.blocks[hit].id(row)), hit, row));

@@ -6,16 +6,15 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.PositionTest;
-import dev.meander.protocol.Packs;
 
 /** Settles the clear cases of an area by cheap bounds, and leaves the rest to the area itself. */
 abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, ClippedSieve {
-    static Sieve of(Area area) {
+    static Sieve of(Area area, Kernels kernels) {
         return switch (area) {
-            case Circle circle -> new CircleSieve(circle);
+            case Circle circle -> new CircleSieve(circle, kernels);
             case Box box -> new BoxSieve(box);
             case Polygon polygon -> new PolygonSieve(polygon);
-            case ClippedCircle clipped -> new ClippedSieve(clipped);
+            case ClippedCircle clipped -> new ClippedSieve(clipped, kernels);
         };
     }
 
@@ -35,18 +34,13 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, Clipped
 
     /** Those of the rows that pass the test. */
     static long settle(Block block, long doubtful, PositionTest test) {
-        byte[] data = block.data;
-        Packs.Field lats = block.lats();
-        Packs.Field lons = block.lons();
-        int headers = block.headerAt(0);
-        int step = block.headerBytes();
+        Prefetch.heads(block, doubtful);
         // These are on the position of the row before, which is tested too.
         long repeats = doubtful & (doubtful << 1) & block.repeats;
         long inside = 0;
         for (long rest = doubtful ^ repeats; rest != 0; rest &= rest - 1) {
-            int header = headers + step * Long.numberOfTrailingZeros(rest);
-            inside |=
-                    test.contains(lats.degrees(data, header), lons.degrees(data, header)) ? Long.lowestOneBit(rest) : 0;
+            int row = Long.numberOfTrailingZeros(rest);
+            inside |= test.contains(block.lat(row), block.lon(row)) ? 1L << row : 0;
         }
         // A carry runs from each row that is inside through the repeats after it.
         return inside | (repeats & ~(repeats + ((inside << 1) & repeats)));

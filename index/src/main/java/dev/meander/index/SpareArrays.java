@@ -6,7 +6,7 @@ package dev.meander.index;
  */
 final class SpareArrays {
     /** About three usual rows. Half of it saves 3 or 4 bytes an item, but moves a growing block at most inserts. */
-    private static final int STEP = 512;
+    static final int STEP = 512;
 
     private static final int SIZES = Block.MAX_BYTES / STEP;
     /** Of each size, which is 17 MB in all if every size is in use. */

@@ -7,7 +7,6 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.lang.management.ManagementFactory;
@@ -201,9 +200,7 @@ final class IndexBenchmark {
             for (Ground rest = ground; ; ) {
                 QueryReply.Builder reply = QueryReply.newBuilder();
                 searcher.search(request, circle, rest, reply);
-                for (LayerRows found : reply.getLayersList()) {
-                    bytes += found.getPacks().size();
-                }
+                bytes += reply.getRowGroups().size();
                 if (!reply.getPageFull()) {
                     return bytes;
                 }

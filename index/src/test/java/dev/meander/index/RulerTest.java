@@ -13,7 +13,7 @@ class RulerTest {
 
     @Test
     void rowsScoreWithinTheErrorAndBoxesNoHigher() {
-        for (int trial = 0; trial < 100_000; trial++) {
+        for (int trial = 0; trial < 300_000; trial++) {
             double lat = lat(random.nextBoolean() ? random.nextDouble(-90, 90) : 90 * random.nextInt(-1, 2));
             Circle circle = new Circle(lat, lon(90 * random.nextInt(-2, 3)), 3e7);
             GroundIndex index = new GroundIndex();
@@ -23,18 +23,31 @@ class RulerTest {
             }
             Branch root = index.layers(List.of()).iterator().next().root;
             Block block = (Block) root.children[0];
-            Ruler ruler = new Ruler(circle);
-            int boxScore = ruler.scoreChildren(root)[0];
-            int[] scores = ruler.scoreRows(root, 0, RowSets.first(block.size));
+            Ruler ruler = new Ruler(circle, new PlainKernels());
+            int[] scores = new int[Block.MAX_ROWS];
+            ruler.scoreChildren(root, scores, 0);
+            double boxMeters = Ruler.meters(scores[0]);
+            long all = RowSets.first(block.size);
+            assertEquals(all, ruler.scoreRows(root, 0, all, 3e7, scores));
             for (int row = 0; row < block.size; row++) {
-                int most = Ruler.mostScore(circle.distanceMeters(block.lat(row), block.lon(row)));
-                assertEquals((double) most - Ruler.ERROR, scores[row], Ruler.ERROR, circle::toString);
+                double meters = circle.distanceMeters(block.lat(row), block.lon(row));
+                double score = Ruler.meters(scores[row]);
+                assertTrue(score - ruler.doubt() <= meters && meters <= score, circle::toString);
                 double south = Boxes.south(root.boxes, 0);
                 double between = south + random.nextDouble() * (Boxes.north(root.boxes, 0) - south);
-                int edge = Ruler.mostScore(circle.distanceMeters(between, block.lon(row)));
-                assertTrue(boxScore <= Math.min(most, edge), circle::toString);
+                assertTrue(
+                        boxMeters <= Math.min(meters, circle.distanceMeters(between, block.lon(row))),
+                        circle::toString);
+                assertEquals(1L << row, inside(circle.withRadius(meters), root, row), circle::toString);
+                if (meters > 0) {
+                    assertEquals(0, inside(circle.withRadius(Math.nextDown(meters)), root, row), circle::toString);
+                }
             }
         }
+    }
+
+    private static long inside(Circle circle, Branch root, int row) {
+        return new Ruler(circle, new PlainKernels()).inside(root, 0, 1L << row);
     }
 
     private double lat(double near) {
@@ -48,7 +61,16 @@ class RulerTest {
     /** Most often about a degree, where the series is at its worst. */
     private double offset() {
         double[] sizes = {
-            0, 1, 1, 1, 1, 1.1, Math.pow(10, random.nextDouble(-15, 3)), Math.pow(10, -random.nextInt(320))
+            0,
+            1,
+            1,
+            1,
+            0.4,
+            5,
+            1.1,
+            Math.pow(10, random.nextDouble(-4, 0)),
+            Math.pow(10, random.nextDouble(-15, 3)),
+            Math.pow(10, -random.nextInt(320))
         };
         return sizes[random.nextInt(sizes.length)] * random.nextDouble(-1, 1);
     }

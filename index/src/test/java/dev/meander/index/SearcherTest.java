@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -24,20 +25,18 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Packs;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.LayerRows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -295,9 +294,7 @@ class SearcherTest {
                             .filter(item -> answered.contains(item.key()))
                             .toList(),
                     page.stream().sorted(Comparator.comparing(Item::key)).toList());
-            int bytes = reply.getLayersList().stream()
-                    .mapToInt(layer -> layer.getPacks().size())
-                    .sum();
+            int bytes = reply.getRowGroups().size();
             assertTrue(page.size() <= 1 || bytes <= (pageBytes == 0 ? Searcher.DEFAULT_PAGE_BYTES : pageBytes));
             more = reply.getPageFull();
             assertFalse(more && answered.isEmpty());
@@ -327,7 +324,7 @@ class SearcherTest {
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(request.build(), area, world.ranges.ground(asked), reply);
         if (reply.hasGaveUpAtM()) {
-            assertEquals(0, reply.getAnsweredCount() + reply.getLayersCount());
+            assertEquals(0, reply.getAnsweredCount() + reply.getRowGroups().size());
             gaveUp++;
             return;
         }
@@ -423,54 +420,22 @@ class SearcherTest {
 
     private static List<Item> items(QueryReply.Builder reply) {
         List<Item> items = new ArrayList<>();
-        assertThat(reply.getLayersList()).extracting(LayerRows::getLayer).doesNotHaveDuplicates();
-        for (LayerRows layer : reply.getLayersList()) {
-            byte[] packs = layer.getPacks().toByteArray();
-            int at = 0;
-            while (at < packs.length) {
-                at = unpack(layer.getLayer(), packs, at, items);
+        Set<String> layers = new HashSet<>();
+        byte[] groups = reply.getRowGroups().toByteArray();
+        RowGroup group = new RowGroup();
+        for (int at = 0; at < groups.length; at = group.end()) {
+            assertTrue(layers.add(group.open(groups, at).layer()));
+            assertThat(group.rows()).isPositive();
+            while (group.next()) {
+                String id = new String(Rows.id(groups, group.headAt()), UTF_8);
+                Item item = Item.of(group.layer(), id, group.lat(), group.lon(), group.version(), group.valueBytes())
+                        .with(Attributes.fields(
+                                groups, group.attributesAt(), group.attributesAt() + group.attributeBytes()));
+                assertArrayEquals(item.row(), group.row());
+                items.add(item);
             }
-            assertEquals(packs.length, at);
         }
+        assertEquals(groups.length, group.end());
         return items;
-    }
-
-    /** Returns the end of the pack. */
-    private static int unpack(String layer, byte[] packs, int pack, List<Item> items) {
-        int count = Packs.rows(packs, pack);
-        int packing = pack + Packs.SIZES_BYTES;
-        int prefixBytes = Packs.prefixBytes(packs, packing);
-        int header = packing + Packs.PACKING_BYTES + prefixBytes;
-        int tailAt = header + count * Packs.headerBytes(packs, packing);
-        int lengthsAt = tailAt + Packs.tailBytes(packs, pack);
-        boolean hasValues = Packs.valueBytes(packs, pack) > 0;
-        int valuesAt = lengthsAt + (hasValues ? Packs.LENGTH_BYTES * count : 0);
-        int valueAt = valuesAt;
-        int endsAt = valuesAt + Packs.valueBytes(packs, pack);
-        IntUnaryOperator attributesAt = row -> Packs.hasAttributes(packs, pack)
-                ? endsAt + Packs.END_BYTES * count + Packs.attributeOffset(packs, endsAt, row)
-                : endsAt;
-        for (int row = 0; row < count; row++, header += Packs.headerBytes(packs, packing)) {
-            int tailBytes = (int) Packs.idLengths(packs, packing).of(packs, header) - prefixBytes;
-            ByteString id = ByteString.copyFrom(packs, packing + Packs.PACKING_BYTES, prefixBytes)
-                    .concat(ByteString.copyFrom(packs, tailAt, tailBytes));
-            Item item = Item.of(
-                    layer,
-                    id.toStringUtf8(),
-                    Packs.lats(packs, packing).degrees(packs, header),
-                    Packs.lons(packs, packing).degrees(packs, header),
-                    Packs.versions(packs, packing).of(packs, header),
-                    hasValues ? Packs.length(packs, lengthsAt + Packs.LENGTH_BYTES * row) : 0);
-            byte[] value = new byte[item.valueBytes()];
-            Arrays.fill(value, (byte) item.version());
-            assertArrayEquals(value, Arrays.copyOfRange(packs, valueAt, valueAt + value.length));
-            items.add(item.with(
-                    Attributes.fields(packs, attributesAt.applyAsInt(row), attributesAt.applyAsInt(row + 1))));
-            tailAt += tailBytes;
-            valueAt += value.length;
-        }
-        assertEquals(lengthsAt, tailAt);
-        assertEquals(valuesAt + Packs.valueBytes(packs, pack), valueAt);
-        return attributesAt.applyAsInt(count);
     }
 }

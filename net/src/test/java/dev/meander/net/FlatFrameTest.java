@@ -103,12 +103,6 @@ class FlatFrameTest {
     private static byte[] rowsOf(int bytes) {
         byte[] rows = new byte[bytes];
         new Random(bytes).nextBytes(rows);
-        if (bytes > 0) {
-            ByteBuffer.wrap(rows)
-                    .order(java.nio.ByteOrder.LITTLE_ENDIAN)
-                    .put((byte) 0)
-                    .putInt(bytes - 5);
-        }
         return rows;
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 
@@ -59,7 +60,8 @@ public final class RowGroup {
             attributes += row.length - Rows.attributesAt(row);
         }
         byte[] group = new byte[size(name.length, rows.size(), heads, values, attributes)];
-        int headTo = putStart(group, 0, name, rows.size(), heads, values, attributes);
+        putStart(ByteBuffer.wrap(group).order(ByteOrder.LITTLE_ENDIAN), name, rows.size(), heads, values, attributes);
+        int headTo = SIZES_BYTES + name.length;
         int valueTo = headTo + heads;
         int lengthTo = valueTo + values;
         int attributesTo = group.length - attributes;
@@ -83,15 +85,10 @@ public final class RowGroup {
         return SIZES_BYTES + layerBytes + heads + values + (attributes == 0 ? 0 : LENGTH_BYTES * rows + attributes);
     }
 
-    /** Writes a group's sizes and layer, and returns where its heads go. */
-    public static int putStart(byte[] into, int at, byte[] layer, int rows, int heads, int values, int attributes) {
-        INT.set(into, at, rows);
-        INT.set(into, at + 4, heads);
-        INT.set(into, at + 8, values);
-        INT.set(into, at + 12, attributes);
-        into[at + 16] = (byte) layer.length;
-        System.arraycopy(layer, 0, into, at + SIZES_BYTES, layer.length);
-        return at + SIZES_BYTES + layer.length;
+    /** Writes a group's sizes and layer, after which its heads go. The buffer must be little-endian. */
+    public static void putStart(ByteBuffer out, byte[] layer, int rows, int heads, int values, int attributes) {
+        out.putInt(rows).putInt(heads).putInt(values).putInt(attributes);
+        out.put((byte) layer.length).put(layer);
     }
 
     /** Goes before the first row of the group that starts here. */
@@ -111,6 +108,23 @@ public final class RowGroup {
         valueBytes = 0;
         attributeBytes = 0;
         return this;
+    }
+
+    /** A cursor of its own over so many of the rows that follow the current one. */
+    public RowGroup ahead(int count) {
+        RowGroup copy = new RowGroup();
+        copy.bytes = bytes;
+        copy.start = start;
+        copy.rows = count;
+        copy.end = end;
+        copy.hasValues = hasValues;
+        copy.hasAttributes = hasAttributes;
+        copy.left = count;
+        copy.headAt = headAt + headBytes;
+        copy.valueAt = valueAt + valueBytes;
+        copy.nextLengthAt = nextLengthAt;
+        copy.attributesAt = attributesAt + attributeBytes;
+        return copy;
     }
 
     /** The array that all offsets are in. */
@@ -140,6 +154,11 @@ public final class RowGroup {
 
     public int allAttributeBytes() {
         return (int) INT.get(bytes, start + 12);
+    }
+
+    /** Of the whole group. */
+    public int size() {
+        return end - start;
     }
 
     /** Where the next group would start. */

@@ -96,6 +96,11 @@ public final class Rows {
         return to + idBytes(rows, at);
     }
 
+    /** The {@link IdHash} of the id as it is stored, which tells packed heads apart as their texts would. */
+    public static long idHash(byte[] rows, int at) {
+        return IdHash.of(rows, at + HEADER_BYTES, at + headBytes(rows, at));
+    }
+
     /** The id's text. */
     public static byte[] id(byte[] rows, int at) {
         byte[] id = new byte[idBytes(rows, at)];

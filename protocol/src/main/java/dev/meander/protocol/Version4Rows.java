@@ -43,15 +43,13 @@ public final class Version4Rows {
     /** Replaces the reply's row groups by packs. */
     public static QueryReply.Builder toPacks(QueryReply.Builder reply) {
         byte[] groups = reply.getRowGroups().toByteArray();
-        RowGroup ahead = new RowGroup();
         RowGroup group = new RowGroup();
         for (int at = 0; at < groups.length; at = group.end()) {
-            ahead.open(groups, at);
             group.open(groups, at);
             int mostGain = Uuids.SAVED_BYTES + Integer.BYTES + PREFIX_AT / PACK_ROWS;
-            ByteBuffer packs = littleEndian(new byte[PREFIX_AT + group.end() - at + mostGain * group.rows()]);
+            ByteBuffer packs = littleEndian(new byte[PREFIX_AT + group.size() + mostGain * group.rows()]);
             for (int left = group.rows(); left > 0; left -= PACK_ROWS) {
-                putPack(ahead, group, Math.min(left, PACK_ROWS), packs);
+                putPack(group, Math.min(left, PACK_ROWS), packs);
             }
             reply.addLayers(LayerRows.newBuilder()
                     .setLayer(group.layer())
@@ -79,12 +77,12 @@ public final class Version4Rows {
                 .build();
     }
 
-    /** Moves both cursors on by so many rows. The first one measures them. */
-    private static void putPack(RowGroup ahead, RowGroup group, int rows, ByteBuffer packs) {
+    /** Of the next so many rows. */
+    private static void putPack(RowGroup group, int rows, ByteBuffer packs) {
         int tails = 0;
         int values = 0;
         int attributes = 0;
-        for (int i = 0; i < rows && ahead.next(); i++) {
+        for (RowGroup ahead = group.ahead(rows); ahead.next(); ) {
             tails += ahead.idBytes();
             values += ahead.valueBytes();
             attributes += ahead.attributeBytes();

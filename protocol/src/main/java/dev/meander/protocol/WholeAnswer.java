@@ -80,25 +80,6 @@ public record WholeAnswer(
         return out;
     }
 
-    public static List<dev.meander.wire.LayerRows> layers(ByteString rows) {
-        List<dev.meander.wire.LayerRows> layers = new ArrayList<>(1);
-        for (int at = 0; at < rows.size(); ) {
-            int name = rows.byteAt(at++) & 255;
-            String layer = rows.substring(at, at + name).toStringUtf8();
-            at += name + 4;
-            int length = 0;
-            for (int i = 1; i <= 4; i++) {
-                length = length << 8 | (rows.byteAt(at - i) & 255);
-            }
-            layers.add(dev.meander.wire.LayerRows.newBuilder()
-                    .setLayer(layer)
-                    .setPacks(rows.substring(at, at + length))
-                    .build());
-            at += length;
-        }
-        return layers;
-    }
-
     @Override
     public Message toMessage() {
         QueryReply.Builder rows = QueryReply.newBuilder()
@@ -106,7 +87,7 @@ public record WholeAnswer(
                 .setLoad(load)
                 .setReadAtNanos(readAtNanos)
                 .setMayRepeat(mayRepeat)
-                .addAllLayers(layers(rowGroups));
+                .setRowGroups(rowGroups);
         answered.forEach(span -> rows.addAnswered(Wire.of(span)));
         Message.Builder message = header.toMessage()
                 .setTimeMs(timeMs)

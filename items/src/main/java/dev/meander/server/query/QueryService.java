@@ -294,7 +294,7 @@ public final class QueryService {
         if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
-        log.add(ranges.held(), area, endNanos - nowNanos, rowBytes(reply), request.getWindowMicros() > SOLE_WINDOW);
+        log.add(ranges.held(), area, endNanos - nowNanos, reply.getRowGroups().size(), request.getWindowMicros() > SOLE_WINDOW);
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
         return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
@@ -319,14 +319,6 @@ public final class QueryService {
 
     private long mostRoundBytes() {
         return Math.min(MAX_ROUND_BYTES, services.settings().memoryBytes() / 16);
-    }
-
-    private static int rowBytes(QueryReply.Builder reply) {
-        int bytes = 0;
-        for (int i = 0; i < reply.getLayersCount(); i++) {
-            bytes += reply.getLayers(i).getPacks().size();
-        }
-        return bytes;
     }
 
     private Message.@Nullable Builder fetch(FetchRequest request, HeldRanges ranges, boolean mayWait) {

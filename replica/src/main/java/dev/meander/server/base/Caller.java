@@ -2,6 +2,8 @@ package dev.meander.server.base;
 
 import dev.meander.protocol.CausalClock;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Version4Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -42,6 +44,9 @@ public record Caller(
 
     @Override
     public void accept(Message.Builder reply) {
+        if (reply.hasQueryReply() && link.version() < Protocol.SINCE_0_7) {
+            Version4Rows.toPacks(reply.getQueryReplyBuilder());
+        }
         // A reply that is passed on may be from a server that knows better.
         reply.setVersion(Math.max(version, reply.getVersion()));
         if (reply.getRelayTo() == 0) {

@@ -15,6 +15,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.HistoryRecord.Kind;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryRequest;
@@ -188,8 +189,8 @@ public final class GridCount {
     private void readNames() {
         Grid named = new Grid(scope, zoom);
         Consumer<Chunk> add = chunk -> {
-            for (int row = 0; row < chunk.count; row++) {
-                named.add(1, chunk.lat(row), chunk.lon(row));
+            for (RowGroup rows = chunk.rows(); rows.next(); ) {
+                named.add(1, rows.lat(), rows.lon());
             }
         };
         Searches.positions(scope, search, add, () -> done.accept(named.cells()));

@@ -6,9 +6,10 @@ import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Area;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,9 @@ public abstract class DistinctRows implements Results {
             seen = scope.seenNames(key0, key1, Chunk.count(chunks));
             fresh = new ArrayList<>();
         }
-        backlog.add(chunks.iterator());
+        List<Chunk> pieces = new ArrayList<>();
+        chunks.forEach(chunk -> chunk.addPieces(SeenNames.MAX_ROWS, pieces));
+        backlog.add(pieces.iterator());
         if (backlog.size() == 1) {
             runSlice(seen);
         }
@@ -92,7 +95,7 @@ public abstract class DistinctRows implements Results {
         Iterator<Chunk> reply = backlog.element();
         for (int left = SLICE_ROWS; left > 0 && reply.hasNext(); ) {
             Chunk chunk = reply.next();
-            cutAround(names.addAll(chunk), chunk, fresh);
+            chunk.addWithout(names.addAll(chunk), fresh);
             left -= chunk.count;
         }
         scope.holdNames(names.bytes());
@@ -129,15 +132,11 @@ public abstract class DistinctRows implements Results {
     /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
     static boolean areDistinct(List<Chunk> chunks) {
         int[] prints = new int[4 * Integer.highestOneBit(1 + Chunk.count(chunks) * 3 / 2)];
-        byte[] ids = {};
         for (Chunk chunk : chunks) {
             byte[] layerBytes = chunk.layerBytes();
             long layer = IdHash.of(layerBytes, 0, layerBytes.length);
-            ids = chunk.ids(ids);
-            int at = 0;
-            for (int row = 0; row < chunk.count; row++) {
-                int end = at + chunk.idBytes(row);
-                long hash = IdHash.of(ids, at, end) + 2 * layer;
+            for (RowGroup rows = chunk.rows(); rows.next(); ) {
+                long hash = Rows.idHash(chunk.bytes, rows.headAt()) + 2 * layer;
                 int print = (int) hash | 1;
                 int slot = (int) (hash >>> 32) & (prints.length - 1);
                 for (; prints[slot] != 0; slot = (slot + 1) & (prints.length - 1)) {
@@ -146,22 +145,8 @@ public abstract class DistinctRows implements Results {
                     }
                 }
                 prints[slot] = print;
-                at = end;
             }
         }
         return true;
-    }
-
-    private static void cutAround(BitSet repeats, Chunk chunk, List<Chunk> into) {
-        if (repeats.isEmpty()) {
-            into.add(chunk);
-            return;
-        }
-        for (int from = repeats.nextClearBit(0); from < chunk.count; ) {
-            int repeat = repeats.nextSetBit(from);
-            int to = repeat < 0 ? chunk.count : repeat;
-            into.add(new Chunk(chunk, from, to));
-            from = repeats.nextClearBit(to + 1);
-        }
     }
 }

@@ -15,7 +15,6 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Wire;
-import dev.meander.wire.LayerRows;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
@@ -278,10 +277,7 @@ class Query extends GroundRead<Piece> {
     }
 
     private List<Chunk> chunksOf(QueryReply reply) {
-        List<Chunk> chunks = new ArrayList<>();
-        for (LayerRows layer : reply.getLayersList()) {
-            Chunk.addAll(layer, chunks);
-        }
+        List<Chunk> chunks = Chunk.of(reply);
         if (results.keepsRows()) {
             scope.hold(search.memoryOf(chunks));
         }

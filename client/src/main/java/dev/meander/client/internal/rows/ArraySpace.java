@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 
 /** How much of the heap an array takes. Collectors give a large one space of its own, in whole units. */
 public final class ArraySpace {
-    /** Enough for what shares an array with the packs. */
+    /** Enough for what shares an array with the rows. */
     private static final int FRAME_BYTES = 4 << 10;
 
     /** G1 gives an array of half a region or more whole regions, whose size is a power of two from 1 MiB. */

@@ -10,6 +10,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
 import dev.meander.wire.WireItem;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** One item of a chunk with its distance, for sorting. */
 public final class Row {
     /** The memory that sorting takes for each row. */
-    public static final int BYTES = 56;
+    public static final int BYTES = 64;
 
-    /** What a pack of one row takes beyond its id, value and attributes. */
-    private static final int PACK_BYTES = 96;
+    /** What a group of one row takes beyond its id, value and attributes. */
+    private static final int GROUP_BYTES = 96;
 
     /** How an answer is listed. */
     private static final Comparator<Row> LISTING = (a, b) ->
@@ -38,30 +40,30 @@ public final class Row {
     };
 
     public final Chunk chunk;
-    public final int row;
-    public final int tailAt;
+    public final int headAt;
     public final int valueAt;
+    public final int valueBytes;
+    public final int attributesAt;
+    public final int attributeBytes;
     public final double distanceMeters;
     private byte @Nullable [] id;
     private @Nullable ItemName name;
     private @Nullable Key key;
     private boolean detached;
 
-    private Row(Chunk chunk, int row, int tailAt, int valueAt, double distanceMeters) {
+    private Row(Chunk chunk, RowGroup current, double distanceMeters) {
         this.chunk = chunk;
-        this.row = row;
-        this.tailAt = tailAt;
-        this.valueAt = valueAt;
+        this.headAt = current.headAt();
+        this.valueAt = current.valueAt();
+        this.valueBytes = current.valueBytes();
+        this.attributesAt = current.attributesAt();
+        this.attributeBytes = current.attributeBytes();
         this.distanceMeters = distanceMeters;
     }
 
     public static void addAll(Chunk chunk, Circle centre, List<Row> into) {
-        int tailAt = chunk.tailsAt;
-        int valueAt = chunk.valuesAt;
-        for (int row = 0; row < chunk.count; row++) {
-            into.add(new Row(chunk, row, tailAt, valueAt, centre.distanceMeters(chunk.lat(row), chunk.lon(row))));
-            tailAt += chunk.tailBytes(row);
-            valueAt += chunk.valueBytes(row);
+        for (RowGroup rows = chunk.rows(); rows.next(); ) {
+            into.add(new Row(chunk, rows, centre.distanceMeters(rows.lat(), rows.lon())));
         }
     }
 
@@ -92,12 +94,8 @@ public final class Row {
 
     /** About the memory of its chunk once it is detached. */
     public long detachedBytes() {
-        return ArraySpace.of(Chunk.BYTES
-                + PACK_BYTES
-                + chunk.idBytes(row)
-                + chunk.valueBytes(row)
-                + chunk.attributesAt(row + 1)
-                - chunk.attributesAt(row));
+        return ArraySpace.of(
+                Chunk.BYTES + GROUP_BYTES + Rows.storedIdBytes(chunk.bytes, headAt) + valueBytes + attributeBytes);
     }
 
     /** The same row, in an array of its own. */
@@ -106,7 +104,9 @@ public final class Row {
             return this;
         }
         Chunk own = copy(true);
-        Row copy = new Row(own, 0, own.tailsAt, own.valuesAt, distanceMeters);
+        RowGroup only = own.rows();
+        only.next();
+        Row copy = new Row(own, only, distanceMeters);
         copy.detached = true;
         return copy;
     }
@@ -114,36 +114,46 @@ public final class Row {
     /** A chunk of only this row, in an array of its own. */
     public Chunk copy(boolean withAttributes) {
         WireItem item = WireItem.newBuilder()
-                .setLat(chunk.lat(row))
-                .setLon(chunk.lon(row))
-                .setVersion(chunk.version(row))
-                .setValue(unsafeWrap(chunk.bytes, valueAt, chunk.valueBytes(row)))
+                .setLat(lat())
+                .setLon(lon())
+                .setVersion(version())
+                .setValue(unsafeWrap(chunk.bytes, valueAt, valueBytes))
                 .setAttributes(attributes())
                 .build();
         return Chunk.of(name(), item, true, withAttributes);
     }
 
     public ByteString attributes() {
-        int from = chunk.attributesAt(row);
-        return unsafeWrap(chunk.bytes, from, chunk.attributesAt(row + 1) - from);
+        return unsafeWrap(chunk.bytes, attributesAt, attributeBytes);
     }
 
     public Item item(long nowMillis) {
-        int from = chunk.attributesAt(row);
-        int to = chunk.attributesAt(row + 1);
+        int end = attributesAt + attributeBytes;
         return new Item(
                 chunk.layer,
                 name().id(),
-                chunk.lat(row),
-                chunk.lon(row),
-                Arrays.copyOfRange(chunk.bytes, valueAt, valueAt + chunk.valueBytes(row)),
-                chunk.version(row),
-                Attributes.fields(chunk.bytes, from, to),
-                Attributes.timeLeft(chunk.bytes, from, to, nowMillis));
+                lat(),
+                lon(),
+                Arrays.copyOfRange(chunk.bytes, valueAt, valueAt + valueBytes),
+                version(),
+                Attributes.fields(chunk.bytes, attributesAt, end),
+                Attributes.timeLeft(chunk.bytes, attributesAt, end, nowMillis));
+    }
+
+    public double lat() {
+        return Rows.lat(chunk.bytes, headAt);
+    }
+
+    public double lon() {
+        return Rows.lon(chunk.bytes, headAt);
+    }
+
+    public long version() {
+        return Rows.version(chunk.bytes, headAt);
     }
 
     public Bookmark bookmark() {
-        return new Bookmark(chunk.lat(row), chunk.lon(row), name());
+        return new Bookmark(lat(), lon(), name());
     }
 
     public ItemName name() {
@@ -155,14 +165,14 @@ public final class Row {
 
     public Key key() {
         if (key == null) {
-            key = name().groundKey(Geo.cell(chunk.lat(row), chunk.lon(row)));
+            key = name().groundKey(Geo.cell(lat(), lon()));
         }
         return key;
     }
 
     private byte[] id() {
         if (id == null) {
-            id = chunk.id(row, tailAt);
+            id = Rows.id(chunk.bytes, headAt);
         }
         return id;
     }

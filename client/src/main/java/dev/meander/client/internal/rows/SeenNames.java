@@ -3,7 +3,8 @@ package dev.meander.client.internal.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.Packs;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
 import dev.meander.protocol.SipHash;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,18 +19,21 @@ import java.util.Map;
  * So it never pauses to grow, and its pages can serve the next query.
  */
 public final class SeenNames {
+    /** Of a chunk that is added. */
+    public static final int MAX_ROWS = 64;
+
     private final long key0;
     private final long key1;
     private final HashPage.Pool pool;
     private final Map<String, SipHash> byLayer = new HashMap<>();
-    private final long[] firsts = new long[Packs.MAX_ROWS];
-    private final long[] seconds = new long[Packs.MAX_ROWS];
+    private final long[] firsts = new long[MAX_ROWS];
+    private final long[] seconds = new long[MAX_ROWS];
     /** By the first {@link #depth} bits of a hash's second half. A page of less depth is here several times in a row. */
     private HashPage[] directory;
 
     private int depth;
     private int pages;
-    private byte[] ids = {};
+    private final byte[] id = new byte[ItemName.MAX_ID_BYTES];
 
     /** Never read: it only keeps the compiler from dropping the loads that warm the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -50,13 +54,13 @@ public final class SeenNames {
     public BitSet addAll(Chunk chunk) {
         BitSet repeats = new BitSet(0);
         SipHash hash = hashOf(chunk.layer);
-        ids = chunk.ids(ids);
-        int at = 0;
-        for (int row = 0; row < chunk.count; row++) {
-            int end = at + chunk.idBytes(row);
-            firsts[row] = hash.first(ids, at, end);
+        RowGroup rows = chunk.rows();
+        for (int row = 0; rows.next(); row++) {
+            int idAt = rows.headAt() + Rows.HEADER_BYTES;
+            firsts[row] = Rows.hasPackedUuid(chunk.bytes, rows.headAt())
+                    ? hash.first(id, 0, rows.copyId(id, 0))
+                    : hash.first(chunk.bytes, idAt, idAt + rows.idBytes());
             seconds[row] = hash.second();
-            at = end;
         }
         // With no branch between them, the rows' cache misses overlap instead of coming one after another.
         long sum = 0;

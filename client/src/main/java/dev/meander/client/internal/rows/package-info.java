@@ -1,2 +1,2 @@
-/** Reads the packed rows of a reply, and tells names apart. */
+/** Reads the rows of a reply, and tells names apart. */
 package dev.meander.client.internal.rows;
