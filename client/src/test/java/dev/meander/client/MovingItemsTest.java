@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
-import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.FetchReply;
@@ -195,9 +193,7 @@ class MovingItemsTest {
             cluster.server(1).once(QUERY, (request, serve) -> {
                 Message.Builder reply = serve.get();
                 ByteString rows = reply.getQueryReply().getRowGroups();
-                reply.getQueryReplyBuilder()
-                        .setRowGroups(rows.concat(rows))
-                        .setMayRepeat(true);
+                reply.getQueryReplyBuilder().setRowGroups(rows.concat(rows)).setMayRepeat(true);
                 return reply;
             });
 

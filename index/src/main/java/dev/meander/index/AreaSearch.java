@@ -15,6 +15,20 @@ final class AreaSearch {
     /** However many layers share that allowance, each gets far enough to make a page worth its round trip. */
     private static final int MIN_WORK_PER_LAYER = 16;
 
+    /** The children of so many branches are fetched at once, unless they come to too many for the page. */
+    private static final int MAX_FETCHED_BRANCHES = 8;
+
+    private static final int MAX_FETCHED_CHILDREN = 32;
+
+    /**
+     * A branch, and three sets of its children.
+     *
+     * @param met those that may have rows that are wanted
+     * @param held those that are wholly in the area
+     * @param straddling those that may hold keys that are not wanted
+     */
+    private record Visit(Branch branch, long met, long held, long straddling) {}
+
     private final Area area;
     private final Sieve sieve;
     private final Selection selection;
@@ -82,7 +96,9 @@ final class AreaSearch {
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;
             workLimit = work() + workEach;
-            if (!descend(layer, layer.root, index.straddles(new Span(start, stop)), false)) {
+            Visit root = visit(layer.root, index.straddles(new Span(start, stop)), false);
+            fetch(new Visit[] {root}, 1);
+            if (!descend(layer, root)) {
                 hits.keepBefore(stop);
             }
             if (hits.bytes() > 2L * pageBytes) {
@@ -110,38 +126,68 @@ final class AreaSearch {
     /**
      * @param straddles whether the branch may hold keys that are not wanted
      * @param inside whether it is known to be wholly in the area
-     * @return false if the layer gave up, at {@link #stop}
      */
-    private boolean descend(Layer layer, Branch branch, boolean straddles, boolean inside) {
-        int from = straddles ? branch.firstFrom(start) : 0;
-        int to = straddles ? branch.rank(stop) : branch.size;
-        long met = 0;
-        for (int slot = from; slot < to; slot++) {
-            met |= inside || !sieve.misses(branch.boxes, slot) ? 1L << slot : 0;
+    private Visit visit(Branch branch, boolean straddles, boolean inside) {
+        long wanted =
+                straddles ? RowSets.range(branch.firstFrom(start), branch.rank(stop)) : RowSets.first(branch.size);
+        long met = selection.notPassed(branch, inside ? wanted : sieve.notMissed(branch.boxes, wanted));
+        long straddling = straddles ? Long.lowestOneBit(wanted) | Long.highestOneBit(wanted) : 0;
+        return new Visit(branch, met, inside ? met : sieve.held(branch.boxes, met), straddling);
+    }
+
+    /** The children that were met. A block that is taken whole is not read until it is copied. */
+    private void fetch(Visit[] visits, int count) {
+        for (int i = 0; i < count; i++) {
+            Prefetch.objects(visits[i].branch.children, visits[i].met);
         }
-        met = selection.notPassed(branch, met);
-        long held = inside ? met : 0;
-        for (long rest = met & ~held; rest != 0; rest &= rest - 1) {
-            held |= sieve.holds(branch.boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
+        for (int i = 0; i < count; i++) {
+            Visit visit = visits[i];
+            Prefetch.arrays(visit.branch.children, visit.branch.hasBlocks ? visit.met & ~visit.held : visit.met);
         }
-        // A block that is taken whole is not read until it is copied.
-        Prefetch.nodes(branch.children, met, held);
-        if (selection.hasFilter()) {
-            Prefetch.attributes(branch.children, met);
+        for (int i = 0; i < count && selection.hasFilter(); i++) {
+            Prefetch.attributes(visits[i].branch.children, visits[i].met);
         }
-        for (; met != 0; met &= met - 1) {
-            int slot = Long.numberOfTrailingZeros(met);
-            boolean childInside = (held >>> slot & 1) != 0;
-            boolean childStraddles = straddles && (slot == from || slot == to - 1);
-            if (branch.children[slot] instanceof Branch child) {
-                if (!selection.rulesOut(branch, slot) && !descend(layer, child, childStraddles, childInside)) {
+    }
+
+    /** Returns false if the layer gave up, at {@link #stop}. */
+    private boolean descend(Layer layer, Visit visit) {
+        Branch branch = visit.branch;
+        if (branch.hasBlocks) {
+            return scanBlocks(layer, visit);
+        }
+        Visit[] children = new Visit[MAX_FETCHED_BRANCHES];
+        for (long left = visit.met; left != 0; ) {
+            int count = 0;
+            for (int met = 0; left != 0 && count < children.length && met < MAX_FETCHED_CHILDREN; left &= left - 1) {
+                int slot = Long.numberOfTrailingZeros(left);
+                if (!selection.rulesOut(branch, slot)) {
+                    children[count] = visit(
+                            (Branch) branch.children[slot],
+                            RowSets.has(visit.straddling, slot),
+                            RowSets.has(visit.held, slot));
+                    met += Long.bitCount(children[count++].met);
+                }
+            }
+            fetch(children, count);
+            for (int i = 0; i < count; i++) {
+                if (!descend(layer, children[i])) {
                     return false;
                 }
-            } else if ((hits.bytes() >= byteLimit || work() >= workLimit) && start.isBefore(branch.key(slot))) {
+            }
+        }
+        return true;
+    }
+
+    private boolean scanBlocks(Layer layer, Visit visit) {
+        Branch branch = visit.branch;
+        for (long left = visit.met; left != 0; left &= left - 1) {
+            int slot = Long.numberOfTrailingZeros(left);
+            if ((hits.bytes() >= byteLimit || work() >= workLimit) && start.isBefore(branch.key(slot))) {
                 stop = branch.key(slot);
                 return false;
-            } else if (!selection.rulesOut(branch, slot)) {
-                scan(layer, branch, slot, childStraddles, childInside);
+            }
+            if (!selection.rulesOut(branch, slot)) {
+                scan(layer, branch, slot, RowSets.has(visit.straddling, slot), RowSets.has(visit.held, slot));
             }
         }
         return true;

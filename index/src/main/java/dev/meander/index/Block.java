@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Block extends Columns {
     static final int MAX_ROWS = Long.SIZE;
-    /** Bounds what laying it out anew copies. A larger row has a block to itself. */
+    /** Bounds what a write shifts. A larger row has a block to itself. */
     static final int MAX_BYTES = 16 << 10;
 
     /** In the units of {@link Sieve#work}: testing every row against a filter. */
     static final int FILTER_WORK = 4;
 
-    private static final int OBJECT_BYTES = 112;
+    private static final int OBJECT_BYTES = 104;
 
     /** The rows that are on exactly the position of the row before. */
     long repeats;
@@ -38,6 +38,21 @@ final class Block extends Columns {
     @Override
     long hash(int row) {
         return hasher.of(this, row);
+    }
+
+    int prefetchFields() {
+        return (int) repeats + (hasher == null ? 1 : 0);
+    }
+
+    /** Most cells have one row, which is usually the item's own and then needs no hash. */
+    @Override
+    int find(Probe probe) {
+        int at = rank(probe.cell(), 0);
+        if (at == size || cell(at) != probe.cell()) {
+            return ~at;
+        }
+        Prefetch.keep(prefetchRow(at));
+        return compareId(at, probe) == 0 ? at : super.find(probe);
     }
 
     /** Cheaper than the key's hash, for finding repeats. */
@@ -80,21 +95,22 @@ final class Block extends Columns {
     }
 
     /** Replaces a row if the new one has the same sizes and position. */
-    boolean overwrite(int at, byte[] row) {
-        int bytes = row.length - Rows.attributesAt(row);
-        if (attributeBytesOf(at) != bytes || !overwrite(at, row, 0)) {
+    boolean overwrite(int at, NewRow row) {
+        int bytes = row.end() - row.attributesAt();
+        if (attributeBytesOf(at) != bytes || !overwrite(at, row.bytes(), row.at())) {
             return false;
         }
         if (attributes != null) {
-            System.arraycopy(row, row.length - bytes, attributes, AttributeColumn.start(attributes, size, at), bytes);
+            System.arraycopy(
+                    row.bytes(), row.attributesAt(), attributes, AttributeColumn.start(attributes, size, at), bytes);
             Sketches.close(sketch, at);
             addToSketch(at);
         }
         return true;
     }
 
-    boolean hasRoom(byte[] row) {
-        return canHold(size + 1, bytes() + row.length - Rows.HEADER_BYTES);
+    boolean hasRoom(NewRow row) {
+        return canHold(size + 1, bytes() + row.length() - Rows.HEADER_BYTES);
     }
 
     /** Any one row fits, whatever this says. */
@@ -111,9 +127,9 @@ final class Block extends Columns {
         }
     }
 
-    void insert(int at, long cell, byte[] row) {
-        attributes = AttributeColumn.insert(attributes, size, at, row, Rows.attributesAt(row), row.length);
-        add(at, cell, row, 0);
+    void insert(int at, long cell, NewRow row) {
+        attributes = AttributeColumn.insert(attributes, size, at, row.bytes(), row.attributesAt(), row.end());
+        add(at, cell, row.bytes(), row.at());
         addToSketch(at);
         repeats = (repeats & first(at)) | (repeats & ~first(at)) << 1;
         markRepeat(at);

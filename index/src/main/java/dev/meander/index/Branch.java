@@ -50,7 +50,7 @@ final class Branch extends Node {
      * @param last whether no row of the layer comes after this branch
      * @return false, with nothing changed, if the item is there with another size or position
      */
-    boolean put(Probe probe, byte[] row, boolean last, NameHash hasher) {
+    boolean put(Probe probe, NewRow row, boolean last, NameHash hasher) {
         if (size == 0) {
             add(0, blockWith(probe, row, hasher));
             return true;
@@ -243,7 +243,11 @@ final class Branch extends Node {
 
     @Override
     int prefetch() {
-        return children.length + boxes.length + Prefetch.lines(keys, 2 * size);
+        return Prefetch.children(this) + boxes.length + Prefetch.lines(keys, 2 * size);
+    }
+
+    int prefetchFields() {
+        return (int) count + (keys == null ? 1 : 0);
     }
 
     @Override
@@ -263,7 +267,7 @@ final class Branch extends Node {
         return slot;
     }
 
-    private boolean overwrite(Block block, int at, byte[] row) {
+    private boolean overwrite(Block block, int at, NewRow row) {
         tally(block, -1);
         boolean fits = block.overwrite(at, row);
         if (fits) {
@@ -274,21 +278,21 @@ final class Branch extends Node {
         return fits;
     }
 
-    private void putBesideFull(int slot, int at, Probe probe, byte[] row, boolean last, NameHash hasher) {
+    private void putBesideFull(int slot, int at, Probe probe, NewRow row, boolean last, NameHash hasher) {
         Block full = (Block) children[slot];
         if (last && slot == size - 1 && at == full.size) {
             // Probably a load in key order, so this block stays full.
             add(size, blockWith(probe, row, hasher));
-        } else if (full.size == 1 || (row.length > Block.MAX_BYTES / 2 && (at == 0 || at == full.size))) {
+        } else if (full.size == 1 || (row.length() > Block.MAX_BYTES / 2 && (at == 0 || at == full.size))) {
             add(slot + Math.min(at, 1), blockWith(probe, row, hasher));
         } else {
-            int from = row.length > Block.MAX_BYTES / 2 ? at : full.size / 2;
+            int from = row.length() > Block.MAX_BYTES / 2 ? at : full.size / 2;
             cutChild(slot, block -> block.cut(from));
             put(probe, row, last, hasher);
         }
     }
 
-    private static Block blockWith(Probe probe, byte[] row, NameHash hasher) {
+    private static Block blockWith(Probe probe, NewRow row, NameHash hasher) {
         Block block = new Block(hasher);
         block.insert(0, probe.cell(), row);
         return block;
@@ -349,11 +353,11 @@ final class Branch extends Node {
     }
 
     /** As {@link #adopt}, for a child that only gained this row. */
-    private void grew(int slot, Probe probe, byte[] row) {
+    private void grew(int slot, Probe probe, NewRow row) {
         children[slot].gained(row);
         tally(children[slot], 1);
         renewFirstKey(slot, probe);
-        Boxes.include(boxes, slot, Rows.lat(row, 0), Rows.lon(row, 0));
+        Boxes.include(boxes, slot, row.lat(), row.lon());
     }
 
     /** For a child that gained or lost this row. */

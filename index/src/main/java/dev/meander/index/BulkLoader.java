@@ -13,7 +13,7 @@ public final class BulkLoader {
     private static final int LEAST_TREE_BYTES = 900;
 
     /** A move arrives before it departs, and would cut a full block in two. */
-    private static final int BLOCK_ROWS = Integer.getInteger("loadRows", Block.MAX_ROWS - 4);
+    private static final int BLOCK_ROWS = Block.MAX_ROWS - 4;
 
     private final Map<String, Tail> tails = new LinkedHashMap<>();
 

@@ -9,17 +9,16 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The rows of a {@link Block}, as a slotted page in one array:
+ * The rows of a {@link Block}, in key order, in one array:
  *
- * <pre>points | starts | cells | heads | values | appended rows | spare room</pre>
+ * <pre>points | starts | cells | heads | spare room | values</pre>
  *
- * The first three are columns in key order. A <em>point</em> is a position, rounded to 16 bits each way on the block's own
- * grid. A <em>start</em> says where a row's head and value are, in 16 bits each. A cell is what it adds to a base, in as
- * few bytes as the block needs.
+ * A <em>point</em> is a position, rounded to 16 bits each way on the block's own grid. A <em>start</em> says where a row's
+ * head and value are, in 16 bits each, and one more follows the last row's. A cell is kept as what it adds to a base, in as
+ * few bytes as the block needs. Heads and values are as a reply has them, so a run of rows is two copies.
  *
- * <p>Heads and values are as a reply has them, so a <em>run</em> of rows that lie side by side is two copies. A put
- * appends its row, a removal only closes its slot, and each breaks a run. When the spare room is used up, the rows are
- * laid out anew, as one run.
+ * <p>A write shifts the later heads and the earlier values. That costs no more than appending rows and compacting them now
+ * and then, which would break up the runs; see journal/flat-blocks.md.
  *
  * <p>A block extends this in place of holding one, which would cost every search another cache miss.
  */
@@ -32,17 +31,11 @@ abstract sealed class Columns extends Node permits Block {
     /** With the widest cell. */
     private static final int MOST_SLOT_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
-    /** A block that takes writes keeps one part in so many spare. */
-    private static final int SPARE_PARTS = Integer.getInteger("spare", 24);
-
     private static final byte[] EMPTY = {};
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     byte[] data = EMPTY;
-
-    /** The rows that do not end at the next start. After the last row's start comes one more. */
-    long breaks;
 
     // The grid, in degrees.
     double south;
@@ -56,7 +49,7 @@ abstract sealed class Columns extends Node permits Block {
     /** The slots that the columns have room for. */
     private byte slots;
 
-    /** Where the spare room starts. */
+    /** The array's length, so that all values can be found without waiting for it. */
     private int end;
 
     // Of all rows.
@@ -69,33 +62,14 @@ abstract sealed class Columns extends Node permits Block {
         return Integer.BYTES + MOST_SLOT_BYTES * Block.MAX_ROWS + (long) Rows.HEADER_BYTES * rows + bytes;
     }
 
-    int point(int row) {
-        return (int) INT.get(data, Integer.BYTES * row);
-    }
-
+    /** Also for the row after the last. */
     int headAt(int row) {
         return (char) start(row);
     }
 
     int valueAt(int row) {
-        return start(row) >>> Character.SIZE;
-    }
-
-    int headEnd(int row) {
-        return (breaks >>> row & 1) == 0 ? headAt(row + 1) : headAt(row) + Rows.headBytes(data, headAt(row));
-    }
-
-    int valueEnd(int row) {
-        return (breaks >>> row & 1) == 0 ? valueAt(row + 1) : valueAt(row) + Rows.valueBytes(data, headAt(row));
-    }
-
-    /** The rows with which the runs of these start. */
-    long runFirsts(long rows) {
-        return rows & ~((rows & ~breaks) << 1);
-    }
-
-    long runLasts(long rows) {
-        return rows & (~(rows >>> 1) | breaks);
+        // A large value, which has the block to itself, ends beyond the reach of a start.
+        return row == size ? end : start(row) >>> Character.SIZE;
     }
 
     /** What these rows' heads take, in the low half, and their values, in the high one. */
@@ -104,14 +78,11 @@ abstract sealed class Columns extends Node permits Block {
             // The array may be far from the cache.
             return (long) valueBytes << Integer.SIZE | headBytes;
         }
-        long total = 0;
-        long lasts = runLasts(rows);
-        for (long firsts = runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
-            int from = Long.numberOfTrailingZeros(firsts);
-            int last = Long.numberOfTrailingZeros(lasts);
-            total += (long) (valueEnd(last) - valueAt(from)) << Integer.SIZE | (headEnd(last) - headAt(from));
+        int total = 0;
+        for (long rest = rows; rest != 0; rest = RowSets.laterRuns(rest)) {
+            total += start(RowSets.runEnd(rest)) - start(RowSets.runStart(rest));
         }
-        return total;
+        return (long) (total >>> Character.SIZE) << Integer.SIZE | (char) total;
     }
 
     static int headBytes(long lengths) {
@@ -128,6 +99,22 @@ abstract sealed class Columns extends Node permits Block {
 
     int cellsAt() {
         return Integer.BYTES * (2 * slots + 1);
+    }
+
+    int headsAt() {
+        return cellsAt() + cellBytes * slots;
+    }
+
+    int headsEnd() {
+        return headsAt() + headBytes;
+    }
+
+    int valuesAt() {
+        return end - valueBytes;
+    }
+
+    int valuesEnd() {
+        return end;
     }
 
     @Override
@@ -175,7 +162,12 @@ abstract sealed class Columns extends Node permits Block {
 
     @Override
     int prefetch() {
-        return Prefetch.lines(data, 0, columnsEnd()) + data[Math.min(end, data.length - 1)];
+        return Prefetch.lines(data, 0, headsAt());
+    }
+
+    /** The row's head, and the first lines of what a write there shifts. */
+    int prefetchRow(int row) {
+        return data[headAt(row)] + data[headAt(row + 1) - 1] + data[valuesAt() - 1] + data[valueAt(row + 1) - 1];
     }
 
     /** Not packed, and with room for so many bytes of attributes. */
@@ -201,35 +193,46 @@ abstract sealed class Columns extends Node permits Block {
         return fits;
     }
 
-    /** Appends the row at {@code from}, and gives it this slot. */
+    /** Puts the row that starts at {@code from} before the one that is at {@code at}. */
     void add(int at, long cell, byte[] rows, int from) {
-        int length = Rows.valueBytes(rows, from);
-        int needed = Rows.headBytes(rows, from) + length;
-        if (size == slots || end + needed > data.length || Long.compareUnsigned(cell - cellBase, cellMask()) > 0) {
-            compact(needed, cell);
+        int head = Rows.packedHeadBytes(rows, from);
+        int value = Rows.valueBytes(rows, from);
+        if (size == slots
+                || head + value > valuesAt() - headsEnd()
+                || Long.compareUnsigned(cell - cellBase, cellMask()) > 0) {
+            resize(head + value, cell);
         }
-        moveSlots(at, at + 1);
+        int headAt = headAt(at);
+        int valueAt = valueAt(at) - value;
+        shift(headAt, headsEnd(), head);
+        shift(valuesAt(), valueAt + value, -value);
+        Rows.packHead(rows, from, data, headAt);
+        System.arraycopy(rows, from + Rows.headBytes(rows, from), data, valueAt, value);
+        moveSlots(at, 1);
         size++;
-        breaks = (breaks & first(at)) | (breaks & ~first(at)) << 1 | 1L << at | 1L << at >>> 1;
-        int valueAt = Rows.packHead(rows, from, data, end);
-        System.arraycopy(rows, from + Rows.headBytes(rows, from), data, valueAt, length);
-        setStart(at, end, valueAt);
+        addToStarts(0, at + 1, -value << Character.SIZE);
+        addToStarts(at + 1, size + 1, head);
         setCell(at, cell);
-        tally(end, 1);
-        end = valueAt + length;
+        tally(headAt, 1);
         if (!setPoint(at)) {
             drawGrid();
         }
     }
 
     void drop(int at) {
+        int head = headAt(at + 1) - headAt(at);
+        int value = valueAt(at + 1) - valueAt(at);
+        int headsEnd = headsEnd();
+        int valuesAt = valuesAt();
         tally(headAt(at), -1);
-        moveSlots(at + 1, at);
+        shift(headAt(at + 1), headsEnd, -head);
+        shift(valuesAt, valueAt(at), value);
+        moveSlots(at + 1, -1);
         size--;
-        breaks = (breaks & first(at)) | (breaks >>> 1 & ~first(at)) | 1L << at >>> 1;
-        int used = columnsEnd() + headBytes + valueBytes;
-        if (size > 0 && data.length - used > 3 * (used / SPARE_PARTS + SpareArrays.STEP)) {
-            compact(0, cell(0));
+        addToStarts(0, at, value << Character.SIZE);
+        addToStarts(at, size + 1, -head);
+        if (size > 0 && SpareArrays.isTooLarge(data, headsEnd() + valueBytes)) {
+            resize(0, cell(0));
         }
     }
 
@@ -257,8 +260,8 @@ abstract sealed class Columns extends Node permits Block {
     /** Fills empty columns with so many rows, whose packed heads, and whose values, lie back to back. */
     void setRows(int count, long[] cells, byte[] heads, int allHeadBytes, byte[] values, int allValueBytes) {
         layOut(count, (long) allValueBytes << Integer.SIZE | allHeadBytes, cells[0], cells[count - 1], 0);
-        int head = headAt(0);
-        int value = valueAt(0);
+        int head = headsAt();
+        int value = valuesAt();
         System.arraycopy(heads, 0, data, head, allHeadBytes);
         System.arraycopy(values, 0, data, value, allValueBytes);
         for (int row = 0; row < count; row++) {
@@ -290,7 +293,7 @@ abstract sealed class Columns extends Node permits Block {
     void share(Columns other) {
         data = other.data;
         size = other.size;
-        breaks = other.breaks;
+        end = other.end;
         cellBase = other.cellBase;
         cellBytes = other.cellBytes;
         slots = other.slots;
@@ -309,7 +312,7 @@ abstract sealed class Columns extends Node permits Block {
 
     private long cellMask() {
         // In two halves, because a shift by 64 would shift nothing.
-        return ~(-1L << 4 * cellBytes << 4 * cellBytes);
+        return ~(-1L << (4 * cellBytes) << (4 * cellBytes));
     }
 
     private void setCell(int row, long cell) {
@@ -317,18 +320,24 @@ abstract sealed class Columns extends Node permits Block {
         LONG.set(data, at, ((long) LONG.get(data, at) & ~cellMask()) | (cell - cellBase));
     }
 
-    private int columnsEnd() {
-        return cellsAt() + cellBytes * slots;
+    private void shift(int from, int to, int by) {
+        System.arraycopy(data, from, data, from + by, to - from);
     }
 
     /** Of all rows from this one on. */
-    private void moveSlots(int from, int to) {
-        int count = size - from;
-        System.arraycopy(data, Integer.BYTES * from, data, Integer.BYTES * to, Integer.BYTES * count);
-        int starts = startsAt();
-        System.arraycopy(
-                data, starts + Integer.BYTES * from, data, starts + Integer.BYTES * to, Integer.BYTES * (count + 1));
-        System.arraycopy(data, cellsAt() + cellBytes * from, data, cellsAt() + cellBytes * to, cellBytes * count);
+    private void moveSlots(int from, int by) {
+        shift(Integer.BYTES * from, Integer.BYTES * size, Integer.BYTES * by);
+        shift(startsAt() + Integer.BYTES * from, startsAt() + Integer.BYTES * (size + 1), Integer.BYTES * by);
+        shift(cellsAt() + cellBytes * from, cellsAt() + cellBytes * size, cellBytes * by);
+    }
+
+    private void addToStarts(int from, int to, int added) {
+        byte[] bytes = data;
+        for (int at = startsAt() + Integer.BYTES * from, last = startsAt() + Integer.BYTES * to;
+                at < last;
+                at += Integer.BYTES) {
+            INT.set(bytes, at, (int) INT.get(bytes, at) + added);
+        }
     }
 
     private void tally(int head, int sign) {
@@ -337,56 +346,46 @@ abstract sealed class Columns extends Node permits Block {
         valueBytes += sign * Rows.valueBytes(data, head);
     }
 
-    /** Makes the rows one run, with room for a row of so many bytes in this cell, and for a few more. */
-    private void compact(int needed, long cell) {
+    /** Moves to an array with room for one more row, of so many bytes and in this cell. */
+    private void resize(int spare, long cell) {
         Columns old = snapshot();
         long least = size == 0 ? cell : Math.min(cell, cell(0));
         long most = size == 0 ? cell : Math.max(cell, cell(size - 1));
-        long room = Block.MAX_BYTES - mostBytes(size, bytes() + needed);
-        int spare = needed + Math.clamp(room, 0, (headBytes + valueBytes) / SPARE_PARTS);
         layOut(size, lengths(first(size)), least, most, spare);
         take(old, 0, old.size);
         System.arraycopy(old.data, 0, data, 0, Integer.BYTES * size);
         SpareArrays.give(old.data);
     }
 
-    /** Takes a new array, without rows, for so many rows of these lengths and cells, and so much spare room. */
+    /** Takes a new array, as yet without rows, for so many rows of these lengths and cells, and so much spare room. */
     private void layOut(int rows, long lengths, long leastCell, long mostCell, int spare) {
         headBytes = (char) headBytes(lengths);
         valueBytes = valueBytes(lengths);
         int bytes = headBytes + valueBytes;
         cellBytes = (byte) (Long.BYTES - Long.numberOfLeadingZeros(mostCell - leastCell) / Byte.SIZE);
         cellBase = leastCell - ((cellMask() - (mostCell - leastCell)) >>> 1);
-        slots = (byte) Math.min(Block.MAX_ROWS, rows + 1 + (long) rows * (spare + SpareArrays.STEP / 2) / (bytes + 1));
-        end = columnsEnd() + bytes;
-        data = SpareArrays.take(end + spare);
+        slots = (byte) Math.min(Block.MAX_ROWS, rows + 1 + rows * SpareArrays.STEP / (bytes + 1));
+        data = SpareArrays.take(headsAt() + bytes + spare);
+        end = data.length;
         size = 0;
         idBytes = 0;
-        // Only a row that has the block to itself can end beyond the reach of a start.
-        breaks = end > Character.MAX_VALUE ? 1 : 0;
-        setStart(0, columnsEnd(), columnsEnd() + headBytes);
+        setStart(0, headsAt(), valuesAt());
     }
 
-    /** Adds some of the other's rows to the one run that {@link #layOut} has made room for, but not their points. */
+    /** Adds some of the other's rows, for which {@link #layOut} has made room, but not their points. */
     private void take(Columns other, int from, int to) {
-        long rows = RowSets.range(from, to);
-        long lasts = other.runLasts(rows);
-        for (long firsts = other.runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
-            int row = Long.numberOfTrailingZeros(firsts);
-            int last = Long.numberOfTrailingZeros(lasts);
-            int heads = other.headEnd(last) - other.headAt(row);
-            int values = other.valueEnd(last) - other.valueAt(row);
-            int head = headAt(size);
-            int value = valueAt(size);
-            System.arraycopy(other.data, other.headAt(row), data, head, heads);
-            System.arraycopy(other.data, other.valueAt(row), data, value, values);
-            for (int shift = start(size) - other.start(row); row <= last; row++, size++) {
-                INT.set(data, startsAt() + Integer.BYTES * size, other.start(row) + shift);
-                setCell(size, other.cell(row));
-            }
-            setStart(size, head + heads, value + values);
+        if (from == to) {
+            return;
         }
-        idBytes = (char) (idBytes + other.idBytes(rows));
+        int shift = start(size) - other.start(from);
+        int value = start(size) >>> Character.SIZE;
+        System.arraycopy(other.data, other.headAt(from), data, headAt(size), other.headAt(to) - other.headAt(from));
+        System.arraycopy(other.data, other.valueAt(from), data, value, other.valueAt(to) - other.valueAt(from));
+        for (int row = from; row < to; row++, size++) {
+            INT.set(data, startsAt() + Integer.BYTES * (size + 1), other.start(row + 1) + shift);
+            setCell(size, other.cell(row));
+        }
+        idBytes = (char) (idBytes + other.idBytes(RowSets.range(from, to)));
     }
 
     private int idBytes(long rows) {

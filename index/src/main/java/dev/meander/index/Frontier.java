@@ -95,6 +95,7 @@ final class Frontier {
     }
 
     private void readBatch() {
+        Prefetch.objects(blocks, RowSets.first(batched));
         for (int i = 0; i < batched; i++) {
             rows[i] = parents[i].straddles(slots[i])
                     ? parents[i].source.entries(blocks[i])

@@ -53,23 +53,25 @@ public final class GroundIndex {
         return block == null || at < 0 ? 0 : block.version(at);
     }
 
-    /** Brings into the cache what writes of these items will need. Pays from a few items up to a few dozen. */
+    /** See {@link WritePrefetch}. */
     public void prefetch(long[] cells, ItemName[] names) {
-        Descent descent = new Descent(names.length);
+        WritePrefetch writes = new WritePrefetch();
         for (int i = 0; i < names.length; i++) {
-            Layer layer = layers.get(names[i].layer());
-            if (layer != null) {
-                descent.add(layer.root, names[i].groundKey(cells[i]));
-            }
+            writes.add(this, cells[i], names[i]);
         }
-        descent.run();
+        writes.run();
     }
 
     /** Copies the row in, over any that the item has in that cell. Puts in key order leave the blocks full. */
     public void put(long cell, ItemName name, byte[] row) {
+        put(cell, name, row, 0, row.length);
+    }
+
+    /** For a row that is part of an array. */
+    public void put(long cell, ItemName name, byte[] bytes, int from, int to) {
         Layer layer = layers.computeIfAbsent(name.layer(), key -> new Layer(key, NameHash.forLayerOf(name)));
         tally(layer, -1);
-        layer.put(Probe.of(cell, name), row);
+        layer.put(Probe.of(cell, name), new NewRow(bytes, from, to));
         tally(layer, 1);
         include(cell, cell);
     }
@@ -227,6 +229,11 @@ public final class GroundIndex {
             }
         }
         return start.isBefore(end) ? Optional.of(new Span(start, end)) : Optional.empty();
+    }
+
+    @Nullable
+    Layer layer(String name) {
+        return layers.get(name);
     }
 
     /** The layers with these distinct names, or all if there are none. */

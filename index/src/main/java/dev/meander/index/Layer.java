@@ -27,7 +27,7 @@ final class Layer {
         this.hasher = hasher;
     }
 
-    void put(Probe probe, byte[] row) {
+    void put(Probe probe, NewRow row) {
         if (!root.put(probe, row, true, hasher)) {
             remove(probe);
             root.put(probe, row, true, hasher);

@@ -2,7 +2,6 @@ package dev.meander.index;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.Filter;
-import dev.meander.protocol.Rows;
 import org.jspecify.annotations.Nullable;
 
 /** A node of a layer's tree: entries in key order, which are rows in a block and children in a branch. */
@@ -61,10 +60,10 @@ abstract sealed class Node permits Columns, Branch {
         return Summaries.mayMatch(summary, filter);
     }
 
-    /** Brings the summary up to date with a stored row that has come. */
-    final void gained(byte[] row) {
-        if (Rows.attributesAt(row) < row.length) {
-            summary = Summaries.with(summary, row, Rows.attributesAt(row), row.length);
+    /** Brings the summary up to date with a row that has come. */
+    final void gained(NewRow row) {
+        if (row.attributesAt() < row.end()) {
+            summary = Summaries.with(summary, row.bytes(), row.attributesAt(), row.end());
         }
     }
 
@@ -106,7 +105,7 @@ abstract sealed class Node permits Columns, Branch {
         return key.cell() < cell(0) ? 0 : rank(key.cell(), key.hash());
     }
 
-    private int rank(long cell, long hash) {
+    final int rank(long cell, long hash) {
         int low = 0;
         int high = size;
         while (low < high) {
@@ -121,7 +120,7 @@ abstract sealed class Node permits Columns, Branch {
     }
 
     /** The entry that is, or starts with, this item; or else the complement of where such an entry would go. */
-    final int find(Probe probe) {
+    int find(Probe probe) {
         int at = rank(probe.cell(), probe.hash());
         for (; at < size && cell(at) == probe.cell() && hash(at) == probe.hash(); at++) {
             int order = compareId(at, probe);

@@ -34,37 +34,46 @@ final class Prefetch {
         return sum;
     }
 
-    /**
-     * What a search reads of these nodes: first the objects, then the heads of their arrays, then the rest.
-     *
-     * @param unread those of which, if they are blocks, only the objects are wanted
-     */
-    static void nodes(Node[] nodes, long slots, long unread) {
+    static void objects(Node[] nodes, long slots) {
         int sum = 0;
-        long read = slots;
         for (long rest = slots; rest != 0; rest &= rest - 1) {
-            Node child = nodes[Long.numberOfTrailingZeros(rest)];
-            sum += child.size;
-            read &= child instanceof Block ? ~unread : -1L;
-        }
-        for (long rest = read; rest != 0; rest &= rest - 1) {
-            Node child = nodes[Long.numberOfTrailingZeros(rest)];
-            sum += child instanceof Block block
-                    ? block.data[0]
-                    : ((Branch) child).boxes.length + ((Branch) child).children.length;
-        }
-        for (long rest = read; rest != 0; rest &= rest - 1) {
-            Node child = nodes[Long.numberOfTrailingZeros(rest)];
-            sum += child instanceof Block block
-                    ? lines(block.data, 0, block.cellsAt())
-                    : lines(((Branch) child).boxes, Boxes.WIDTH * child.size);
+            sum += object(nodes[Long.numberOfTrailingZeros(rest)]);
         }
         keep(sum);
     }
 
+    /** What a search reads of these nodes, whose objects have been fetched. */
+    static void arrays(Node[] nodes, long slots) {
+        int sum = 0;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            Node child = nodes[Long.numberOfTrailingZeros(rest)];
+            sum += child instanceof Block block ? lines(block.data, 0, block.cellsAt()) : ofBranch((Branch) child);
+        }
+        keep(sum);
+    }
+
+    /** A node may lie across two or three cache lines. */
+    static int object(Node node) {
+        return node.size
+                + (node.summary == null ? 0 : 1)
+                + (node instanceof Block block ? block.prefetchFields() : ((Branch) node).prefetchFields());
+    }
+
     /** What a search reads of a branch. */
     static void branch(Branch branch) {
-        keep(lines(branch.boxes, Boxes.WIDTH * branch.size) + branch.children.length);
+        keep(ofBranch(branch));
+    }
+
+    private static int ofBranch(Branch branch) {
+        return lines(branch.boxes, Boxes.WIDTH * branch.size) + children(branch);
+    }
+
+    static int children(Branch branch) {
+        int sum = branch.children[branch.size - 1] == null ? 1 : 0;
+        for (int slot = 0; slot < branch.size; slot += LINE_BYTES / Long.BYTES) {
+            sum += branch.children[slot] == null ? 1 : 0;
+        }
+        return sum;
     }
 
     /** What a filter reads of these nodes, whose objects have been fetched. */
@@ -88,7 +97,7 @@ final class Prefetch {
         for (int slot = 0; slot < count; slot++) {
             slots |= (rows[slot] | -rows[slot]) >>> 63 << slot;
         }
-        nodes(nodes, slots, 0);
+        arrays(nodes, slots);
     }
 
     static void heads(Block block, long rows) {

@@ -13,6 +13,10 @@ final class RowSets {
         return first(to) & ~first(from);
     }
 
+    static boolean has(long rows, int row) {
+        return (rows >>> row & 1) != 0;
+    }
+
     /** Of the first run. */
     static int runStart(long rows) {
         return Long.numberOfTrailingZeros(rows);

@@ -10,15 +10,14 @@ import java.util.Map;
 
 /** Copies chosen rows into a reply, as a {@link RowGroup} for each layer. */
 final class RowWriter {
-    private static final int PREFETCHED_BYTES = Integer.getInteger("pre", 256);
 
-    /** Blocks fetched at once, ahead of their copy. They fit the first cache. */
-    private static final int WINDOW = Integer.getInteger("win", 16);
+    /** Blocks fetched at once, ahead of their copy. */
+    private static final int WINDOW = 16;
 
     private final Hits hits;
     private final ByteBuffer out;
 
-    /** For each hit, the next one of its layer, or the number of hits. Null if they are all of one layer. */
+    /** For each hit, the next one of its layer, or the number of hits. */
     private final int[] nexts;
 
     // The hits that were fetched last.
@@ -96,13 +95,17 @@ final class RowWriter {
     }
 
     private void copyRuns(Block block, long rows, boolean withValues) {
-        long lasts = block.runLasts(rows);
-        for (long firsts = block.runFirsts(rows); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
-            int from = Long.numberOfTrailingZeros(firsts);
-            int last = Long.numberOfTrailingZeros(lasts);
-            headTo = copy(block.data, block.headAt(from), block.headEnd(last), headTo);
+        if (rows == RowSets.first(block.size)) {
+            headTo = copy(block.data, block.headsAt(), block.headsEnd(), headTo);
+            valueTo = withValues ? copy(block.data, block.valuesAt(), block.valuesEnd(), valueTo) : valueTo;
+            return;
+        }
+        for (long rest = rows; rest != 0; rest = RowSets.laterRuns(rest)) {
+            int from = RowSets.runStart(rest);
+            int to = RowSets.runEnd(rest);
+            headTo = copy(block.data, block.headAt(from), block.headAt(to), headTo);
             if (withValues) {
-                valueTo = copy(block.data, block.valueAt(from), block.valueEnd(last), valueTo);
+                valueTo = copy(block.data, block.valueAt(from), block.valueAt(to), valueTo);
             }
         }
     }
@@ -124,25 +127,19 @@ final class RowWriter {
         return at + to - from;
     }
 
-    /** What the search has not read: the starts of whole blocks, all heads, and the beginning of each run of values. */
+    /** The first line of each run. Fetching more gains nothing, since the processor reads ahead in a copy. */
     private void prefetch(boolean withValues) {
         int sum = 0;
         for (int i = fetchedFrom; i < fetchedTo; i++) {
             Block block = hits.blocks[i];
-            sum += hits.rows[i] == 0 ? 0 : block.headAt(0) + block.headAt(block.size);
-        }
-        for (int i = fetchedFrom; i < fetchedTo; i++) {
-            Block block = hits.blocks[i];
-            long lasts = block.runLasts(hits.rows[i]);
-            for (long firsts = block.runFirsts(hits.rows[i]); firsts != 0; firsts &= firsts - 1, lasts &= lasts - 1) {
-                int from = Long.numberOfTrailingZeros(firsts);
-                int last = Long.numberOfTrailingZeros(lasts);
-                int head = block.headAt(from);
-                sum += Prefetch.lines(block.data, head, Math.min(block.headEnd(last), head + PREFETCHED_BYTES));
-                if (withValues) {
-                    int value = block.valueAt(from);
-                    sum += Prefetch.lines(block.data, value, Math.min(block.valueEnd(last), value + PREFETCHED_BYTES));
-                }
+            byte[] data = block.data;
+            if (hits.rows[i] == RowSets.first(block.size)) {
+                sum += data[0] + data[block.headsAt()] + (withValues ? data[block.valuesAt() - 1] : 0);
+                continue;
+            }
+            for (long firsts = hits.rows[i] & ~(hits.rows[i] << 1); firsts != 0; firsts &= firsts - 1) {
+                int row = Long.numberOfTrailingZeros(firsts);
+                sum += data[block.headAt(row)] + (withValues ? data[Math.min(block.valueAt(row), data.length - 1)] : 0);
             }
         }
         Prefetch.keep(sum);

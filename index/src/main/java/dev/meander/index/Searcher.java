@@ -19,9 +19,21 @@ public final class Searcher {
 
     private static final int KEPT_BYTES = 2 << 20;
 
-    private final Kernels kernels = VectorWarmUp.ON ? new VectorKernels() : new PlainKernels();
+    /** A thread that has made fewer would not repay the {@link VectorWarmUp}. */
+    private static final int BUSY_SEARCHES = 10_000;
+
     private final Candidates candidates = new Candidates();
     private ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
+    private Kernels kernels;
+    private long searches;
+
+    public Searcher() {
+        this(VectorWarmUp.isDone() ? new VectorKernels() : new PlainKernels());
+    }
+
+    Searcher(Kernels kernels) {
+        this.kernels = kernels;
+    }
 
     /**
      * Fills in the reply's rows or grid, answered, may_repeat, page_full, read_up_to and gave_up_at_m. The rows are valid until
@@ -29,6 +41,7 @@ public final class Searcher {
      *
      * @return see {@link Found#radiusMeters}
      */
+    @SuppressWarnings("ByteBufferBackingArray") // It has a whole array.
     public double search(QueryRequest request, Area area, Ground ground, QueryReply.Builder reply) {
         Search search = Search.of(request, area);
         Found found =
@@ -54,7 +67,11 @@ public final class Searcher {
         return found.radiusMeters;
     }
 
-    /** @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre */
+    /**
+     * Chooses the rows, and copies none yet.
+     *
+     * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
+     */
     public Found find(Search search, Ground ground) {
         Found found = begin(search);
         if (search.limit() == 0) {
@@ -83,7 +100,11 @@ public final class Searcher {
         return found;
     }
 
-    private static Found begin(Search search) {
+    private Found begin(Search search) {
+        if (++searches % BUSY_SEARCHES == 0 && kernels instanceof PlainKernels) {
+            VectorWarmUp.begin();
+            kernels = VectorWarmUp.isDone() ? new VectorKernels() : kernels;
+        }
         Found found = new Found(search);
         found.radiusMeters =
                 search.area() instanceof Vicinity near ? near.circle().radiusMeters() : 0;

@@ -58,7 +58,7 @@ final class Selection {
     /** Keeps those rows of the first so many blocks that match the filter, and fetches their positions. */
     void match(Node[] blocks, long[] rows, int count) {
         if (rowFilter == null) {
-            Prefetch.nodes(blocks, RowSets.first(count), 0);
+            Prefetch.arrays(blocks, RowSets.first(count));
             return;
         }
         Prefetch.attributes(blocks, RowSets.first(count));

@@ -24,6 +24,24 @@ abstract sealed class Sieve permits CircleSieve, BoxSieve, PolygonSieve, Clipped
     /** True only if everything in the box is in the area. */
     abstract boolean holds(double[] boxes, int slot);
 
+    /** Those of these slots whose boxes it does not surely miss. */
+    long notMissed(double[] boxes, long slots) {
+        long left = slots;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            left ^= misses(boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
+        }
+        return left;
+    }
+
+    /** Those of these slots whose boxes it surely holds. */
+    long held(double[] boxes, long slots) {
+        long held = 0;
+        for (long rest = slots; rest != 0; rest &= rest - 1) {
+            held |= holds(boxes, Long.numberOfTrailingZeros(rest)) ? Long.lowestOneBit(rest) : 0;
+        }
+        return held;
+    }
+
     /** Exactly those of the candidate rows of the branch's block that are in the area. */
     abstract long select(Branch branch, int slot, long candidates);
 

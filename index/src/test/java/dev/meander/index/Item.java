@@ -34,6 +34,10 @@ record Item(
         return new Item(name, lat, lon, cell, version, valueBytes, other);
     }
 
+    NewRow newRow() {
+        return new NewRow(row(), 0, row().length);
+    }
+
     byte[] row() {
         byte[] attributes = Attributes.of(fields, false);
         int idBytes = name.bytes().length - name.idOffset();

@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import com.google.common.primitives.Bytes;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import java.util.List;
@@ -15,7 +16,8 @@ final class Ranges {
     }
 
     void put(Item item) {
-        at(item.key()).put(item.cell(), item.name(), item.row());
+        byte[] entry = Bytes.concat(new byte[3], item.row(), new byte[5]);
+        at(item.key()).put(item.cell(), item.name(), entry, 3, entry.length - 5);
     }
 
     void split(Key at) {

@@ -124,7 +124,7 @@ class RowFilterTest {
         for (int i = random.nextInt(4); i > 0; i--) {
             fields.put(name(names), pick(values));
         }
-        byte[] row = Item.of("bikes", "b", 0, 0, 1, 0).with(fields).row();
+        NewRow row = Item.of("bikes", "b", 0, 0, 1, 0).with(fields).newRow();
         int roll = random.nextInt(100);
         if (block.size == 0 || (roll < 50 && block.hasRoom(row))) {
             block.insert(random.nextInt(block.size + 1), 0, row);

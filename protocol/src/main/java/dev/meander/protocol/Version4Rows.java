@@ -25,6 +25,7 @@ import java.util.List;
  * attributes
  * </pre>
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 public final class Version4Rows {
     /** The most whose attributes always end within 64 KiB. */
     private static final int PACK_ROWS = 40;

@@ -4,8 +4,9 @@
  * The package {@code home.write} tells what happens when steps come late or twice.
  *
  * <p><b>In memory,</b> each layer of a range is a tree of blocks of up to 64 items, from the module {@code index}. A
- * {@code Block} keeps positions, ids and values in {@code Columns}. They are packed as in a reply ({@code Packs}), so
- * an answer takes a few bulk copies. Fields lie in a column of their own ({@code AttributeColumn}). Each node of the
+ * {@code Block} has its rows as a reply does ({@code RowGroup}), so an answer takes a few bulk copies. Beside them are
+ * {@code Columns} of rounded positions, by which a search decides nearly all rows without reading them ({@code Ruler}).
+ * Fields lie in a column of their own ({@code AttributeColumn}). Each node of the
  * tree has a summary of them, by which a search can skip it ({@code Summaries}), and a block has a short code for each
  * field of each row ({@code Sketches}). A range that does not fit holds only some {@code Pages}: see the package
  * {@code range.memory}.
