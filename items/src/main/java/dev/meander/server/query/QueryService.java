@@ -294,7 +294,12 @@ public final class QueryService {
         if (!reply.getPageFull() || request.getLimit() > 0) {
             ground.addHints(services.map(), searched, reply);
         }
-        log.add(ranges.held(), area, endNanos - nowNanos, reply.getRowGroups().size(), request.getWindowMicros() > SOLE_WINDOW);
+        log.add(
+                ranges.held(),
+                area,
+                endNanos - nowNanos,
+                reply.getRowGroups().size(),
+                request.getWindowMicros() > SOLE_WINDOW);
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
         return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
