@@ -82,6 +82,20 @@ final class ItemCommands {
                 description = "Likewise with AND, OR, NOT, IN, BETWEEN and IS NULL.")
         private List<String> filters = new ArrayList<>();
 
+        @Option(
+                names = "--key",
+                paramLabel = "KEY",
+                description =
+                        "A request key. For ten minutes, a repeat with it changes nothing and gets the first outcome.")
+        private @Nullable String key;
+
+        /** What ends the sentence that tells of the outcome. */
+        static String ending(Outcome outcome) {
+            return outcome.replayed()
+                    ? " (replayed: an earlier request with this key, and nothing has changed now)."
+                    : ".";
+        }
+
         final Outcome send(Write write) {
             Write conditional = ifVersion == null ? write : write.ifVersion(ifVersion);
             for (String condition : conditions) {
@@ -91,7 +105,7 @@ final class ItemCommands {
                 conditional = conditional.filter(expression);
             }
             try (MeanderClient client = cluster.connect()) {
-                return client.write(conditional);
+                return client.write(key == null ? conditional : conditional.key(key));
             }
         }
     }
@@ -128,7 +142,7 @@ final class ItemCommands {
             } else {
                 terminal()
                         .print("Saved " + name() + " as version " + outcome.version()
-                                + describe(outcome.fields(), null, ", with ") + ".");
+                                + describe(outcome.fields(), null, ", with ") + ending(outcome));
             }
             return Exit.OK;
         }
@@ -239,7 +253,7 @@ final class ItemCommands {
             if (json) {
                 terminal().print(Json.deleted(outcome));
             } else {
-                terminal().print((outcome.existed() ? "Deleted " : "There was no ") + name() + ".");
+                terminal().print((outcome.existed() ? "Deleted " : "There was no ") + name() + ending(outcome));
             }
             return Exit.OK;
         }

@@ -8,6 +8,7 @@ public final class MeanderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;
+    private boolean replayed;
     private transient @Nullable Item item;
 
     public MeanderException(ErrorCode code, String message) {
@@ -30,9 +31,22 @@ public final class MeanderException extends RuntimeException {
         return Optional.ofNullable(item);
     }
 
+    /** Whether this is the outcome of an earlier write with the same {@linkplain Write#key key}. */
+    public boolean isReplayed() {
+        return replayed;
+    }
+
+    /** For the client itself: this error as the outcome of a repeat. */
+    public MeanderException asReplayed() {
+        MeanderException copy = new MeanderException(code, String.valueOf(getMessage()), false);
+        copy.replayed = true;
+        return copy;
+    }
+
     /** With the caller's stack. */
     MeanderException copy(Optional<Item> found) {
         MeanderException copy = new MeanderException(code, String.valueOf(getMessage()));
+        copy.replayed = replayed;
         copy.item = found.orElse(null);
         return copy;
     }

@@ -2,6 +2,7 @@ package dev.meander.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.internal.call.Checks;
@@ -52,7 +53,7 @@ public final class Write {
                 WriteSpec.NO_VALUE,
                 Condition.NONE,
                 0,
-                new Extras(ByteString.EMPTY, nothing, Filter.ALL, 0, true)));
+                Extras.NONE.withPatch(nothing)));
     }
 
     public static Write delete(String layer, String id) {
@@ -94,12 +95,7 @@ public final class Write {
     public Write fields(Map<String, ? extends @Nullable Object> fields) {
         checkNotDelete("fields");
         byte[] attributes = Checks.valid(() -> Attributes.of(fields, spec.extras.patch() != null));
-        return withChecked(new Extras(
-                UnsafeByteOperations.unsafeWrap(attributes),
-                spec.extras.patch(),
-                spec.extras.where(),
-                spec.extras.ttlMillis(),
-                spec.extras.foldable()));
+        return withChecked(spec.extras.withAttributes(UnsafeByteOperations.unsafeWrap(attributes)));
     }
 
     /**
@@ -125,12 +121,7 @@ public final class Write {
         if (ttl.isNegative() || ttl.isZero() || ttl.compareTo(RequestLimits.MAX_TTL) > 0) {
             throw Checks.invalid(RequestLimits.TTL_RULE);
         }
-        return with(new Extras(
-                spec.extras.attributes(),
-                spec.extras.patch(),
-                spec.extras.where(),
-                ttl.plusNanos(999_999).toMillis(),
-                spec.extras.foldable()));
+        return with(spec.extras.withTtl(ttl.plusNanos(999_999).toMillis()));
     }
 
     /** As {@link #ttl}, for a number from outside. */
@@ -203,8 +194,24 @@ public final class Write {
      * sent. This one is always sent, so that a {@link Feed} shows it. One item then takes one write for each round trip.
      */
     public Write unfolded() {
-        Extras extras = spec.extras;
-        return with(new Extras(extras.attributes(), extras.patch(), extras.where(), extras.ttlMillis(), false));
+        return with(spec.extras.unfolded());
+    }
+
+    /**
+     * Gives it a request key, of up to 128 bytes of UTF-8, which makes it safe to repeat through any client or gateway. For at least ten
+     * minutes, a repeat changes nothing and gets the first outcome, which is then {@linkplain Outcome#replayed replayed}. A key belongs
+     * to one item, and another request to that item under the same key fails with {@code INVALID}.
+     */
+    public Write key(String key) {
+        int bytes = Checks.valid(() -> Utf8.encodedLength(key));
+        if (bytes == 0 || bytes > RequestLimits.MAX_KEY_BYTES) {
+            throw Checks.invalid(RequestLimits.KEY_RULE + ", not " + bytes);
+        }
+        return with(spec.extras.withKey(ByteString.copyFromUtf8(key)));
+    }
+
+    public boolean hasKey() {
+        return !spec.extras.key().isEmpty();
     }
 
     /** For a gateway: about how many bytes of the heap its conditions take, which may be many times their text. */
@@ -238,8 +245,7 @@ public final class Write {
     }
 
     private Write where(Filter where) {
-        return with(new Extras(
-                spec.extras.attributes(), spec.extras.patch(), where, spec.extras.ttlMillis(), spec.extras.foldable()));
+        return with(spec.extras.withWhere(where));
     }
 
     private Write withChecked(Extras other) {
@@ -260,12 +266,8 @@ public final class Write {
     private Extras patched(UnaryOperator<Patch.Builder> change) {
         return spec.extras.patch() == null
                 ? spec.extras
-                : new Extras(
-                        spec.extras.attributes(),
-                        change.apply(spec.extras.patch().toBuilder()).build(),
-                        spec.extras.where(),
-                        spec.extras.ttlMillis(),
-                        spec.extras.foldable());
+                : spec.extras.withPatch(
+                        change.apply(spec.extras.patch().toBuilder()).build());
     }
 
     private void checkNotDelete(String what) {

@@ -25,6 +25,11 @@ public final class RequestLimits {
     public static final Duration MAX_TTL = Duration.ofDays(36_525);
     public static final String TTL_RULE = "a time to live is above 0 and at most 100 years";
 
+    public static final int MAX_KEY_BYTES = 128;
+
+    public static final String KEY_RULE = "a request key is 1 to " + MAX_KEY_BYTES + " bytes";
+    public static final String KEYS_NEED_UPGRADE = "request keys need servers of 0.7.0, and then `meander upgrade`";
+
     private RequestLimits() {}
 
     /** Why the request is too large, or null. */

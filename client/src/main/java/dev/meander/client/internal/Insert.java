@@ -54,6 +54,7 @@ final class Insert {
                 && (write.condition == WriteSpec.Condition.NONE || write.condition == WriteSpec.Condition.RESTORE)
                 && write.extras.patch() == null
                 && write.extras.where().isEmpty()
+                && write.extras.key().isEmpty()
                 && write.extras.ttlMillis() == 0;
     }
 

@@ -49,7 +49,7 @@ public record Cors(List<String> origins) {
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, PATCH, DELETE")
                 .set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, content-encoding, last-event-id")
+                        "authorization, content-type, content-encoding, idempotency-key, last-event-id")
                 .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS);
         exchange.send(response, null);
     }

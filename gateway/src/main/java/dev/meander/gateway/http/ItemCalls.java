@@ -3,6 +3,7 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.ItemKey;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** Reading and writing items by name. */
@@ -92,6 +94,7 @@ final class ItemCalls {
     static void batch(Exchange exchange) {
         UnaryOperator<Write> folding = folding(exchange.target());
         exchange.target().refuseOthers();
+        String key = KeyHeader.of(exchange.headers());
         GuardedClient client = exchange.client();
         byte[] body = exchange.takeBody();
         BackgroundParse.run(
@@ -104,7 +107,19 @@ final class ItemCalls {
                     }
                     built.accept(memoryOf(entry));
                 }),
-                entries -> batch(exchange, entries, folding));
+                entries -> batch(exchange, key == null ? entries : keyed(entries, key), folding));
+    }
+
+    /** Those without a key of their own get one from the request's. */
+    private static List<WriteFields.Entry> keyed(List<WriteFields.Entry> entries, String key) {
+        IntFunction<String> keys = KeyHeader.ofEachWrite(key);
+        return Streams.mapWithIndex(entries.stream(), (entry, position) -> {
+                    Write write = entry.write();
+                    return write == null || write.hasKey()
+                            ? entry
+                            : new WriteFields.Entry(entry.delete(), write.key(keys.apply((int) position)), null);
+                })
+                .toList();
     }
 
     /** Beyond what its text has been counted as. */
@@ -139,6 +154,10 @@ final class ItemCalls {
         if (exchange.headers().contains(HttpHeaderNames.IF_MATCH)
                 || exchange.headers().contains(HttpHeaderNames.IF_NONE_MATCH)) {
             throw invalid("in place of If-Match and If-None-Match, use the parameter if_version or if_absent");
+        }
+        String key = KeyHeader.of(exchange.headers());
+        if (key != null) {
+            fields.setKey(key);
         }
         Target target = exchange.target();
         String version = target.optional("if_version");

@@ -60,6 +60,9 @@ final class LayerCalls {
         if (exchange.takeBody().length > 0) {
             throw invalid("dropping a layer takes no body, and no condition");
         }
+        if (KeyHeader.of(exchange.headers()) != null) {
+            throw invalid("an Idempotency-Key belongs to one item, so dropping a layer takes none");
+        }
         String layer = exchange.target().segments().get(2);
         exchange.reply(exchange.writer().dropLayer(layer).thenApply(Json::dropped));
     }

@@ -43,10 +43,22 @@ public final class Json {
                     "fields",
                     ItemsJson.addFields(new Bytes(), outcome.fields()).take());
         }
+        replayed(json, outcome.replayed());
     }
 
     public static byte[] deleted(Outcome outcome) {
-        return object(json -> json.writeBooleanProperty("deleted", outcome.existed()));
+        return object(json -> deleted(json, outcome));
+    }
+
+    private static void deleted(JsonGenerator json, Outcome outcome) {
+        json.writeBooleanProperty("deleted", outcome.existed());
+        replayed(json, outcome.replayed());
+    }
+
+    private static void replayed(JsonGenerator json, boolean replayed) {
+        if (replayed) {
+            json.writeBooleanProperty("replayed", true);
+        }
     }
 
     public static byte[] count(long count) {
@@ -81,6 +93,7 @@ public final class Json {
     public static byte[] error(MeanderException error) {
         return object(json -> {
             error(json, error);
+            replayed(json, error.isReplayed());
             error.item()
                     .ifPresent(item -> raw(json, "item", ItemsJson.item(item, new ItemsJson.Style(false, true, true))));
         });
@@ -113,8 +126,9 @@ public final class Json {
                 Outcome outcome = next.next();
                 if (outcome.error() != null) {
                     error(json, outcome.error());
+                    replayed(json, outcome.replayed());
                 } else if (entry.delete()) {
-                    json.writeBooleanProperty("deleted", outcome.existed());
+                    deleted(json, outcome);
                 } else {
                     saved(json, outcome);
                 }

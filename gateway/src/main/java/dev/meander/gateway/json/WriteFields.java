@@ -42,6 +42,7 @@ public final class WriteFields {
     private @Nullable String op;
     private @Nullable String layer;
     private @Nullable String id;
+    private @Nullable String key;
     private @Nullable Double lat;
     private @Nullable Double lon;
     private byte @Nullable [] value;
@@ -106,6 +107,12 @@ public final class WriteFields {
         filters.addAll(expressions);
     }
 
+    /** That of the request's header. */
+    public void setKey(String header) {
+        agree("key", key, header);
+        key = header;
+    }
+
     public void allowInsert(boolean wanted) {
         upsert |= wanted;
     }
@@ -154,6 +161,7 @@ public final class WriteFields {
             }
             write = write.add(each.getKey(), amount);
         }
+        write = key == null ? write : write.key(key);
         write = upsert ? write.upsert() : write;
         return condition == null ? write : condition.apply(write);
     }
@@ -232,6 +240,7 @@ public final class WriteFields {
             case "op" -> op = text(name, json);
             case "layer" -> layer = text(name, json);
             case "id" -> id = text(name, json);
+            case "key" -> key = json.currentToken() == JsonToken.VALUE_NULL ? null : text(name, json);
             case "lat" -> lat = number(name, json);
             case "lon" -> lon = number(name, json);
             case "value", "value_base64" -> setValue(name, json);
@@ -252,7 +261,7 @@ public final class WriteFields {
             case "if_present" -> require(flag(name, json), Write::ifPresent);
             default ->
                 throw invalid("unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
-                        + " fields, add, ttl_s, upsert, where, filter, and if_version, if_absent or if_present");
+                        + " fields, add, ttl_s, upsert, key, where, filter, and if_version, if_absent or if_present");
         }
     }
 

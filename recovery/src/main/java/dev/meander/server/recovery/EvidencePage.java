@@ -13,6 +13,7 @@ import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.home.state.CutRows;
 import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.KeySegment;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
@@ -73,6 +74,9 @@ final class EvidencePage implements Disk.RowReader {
             return;
         }
         if (RangeKind.of(key) == RangeKind.HOME) {
+            if (KeySegment.isSegment(name)) {
+                return;
+            }
             HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
             if (CutRows.isCut(name)) {
                 if (filter.wantsCut(row.version())) {

@@ -9,6 +9,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
 import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.KeySegment;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -60,6 +61,9 @@ final class HomeTraces implements Disk.RowReader {
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
+        if (KeySegment.isSegment(name)) {
+            return;
+        }
         HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
         ItemName item = new ItemName(name);
         if (row.exists() && (badBlocks.contains(key) || written.contains(item.toWire()))) {

@@ -9,6 +9,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -232,6 +233,7 @@ final class LeaderRequests {
                 // A home that has gone back has lost receipts, so it cannot tell an older write from a repeat.
                 mend.setForgotten(replica.descriptor().getRevived() ? mend.getMark() : highestLeftOut(mend));
                 mend.setSetBack(replica.descriptor().getRevived());
+                mend.setDoubtsKeys(mend.getSetBack() && services.version().current() >= Protocol.SINCE_0_7);
                 propose(Command.newBuilder().setHome(HomeBatch.newBuilder().setMend(mend)), _ -> {});
             }
         }

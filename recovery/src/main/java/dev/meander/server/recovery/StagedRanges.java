@@ -5,6 +5,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Rows;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.KeySegment;
 import dev.meander.server.range.lifecycle.ReplicaAdmin;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
@@ -96,7 +97,7 @@ final class StagedRanges {
 
     private static void count(Key key, byte[] name, byte[] value, RangeMeta.Builder meta) {
         if (Span.HOMES.contains(key)) {
-            HomeRow row = HomeRow.decode(ByteBuffer.wrap(value));
+            HomeRow row = KeySegment.isSegment(name) ? HomeRow.ABSENT : HomeRow.decode(ByteBuffer.wrap(value));
             if (row.exists()) {
                 meta.setItems(meta.getItems() + 1)
                         .setBytes(meta.getBytes() + name.length)

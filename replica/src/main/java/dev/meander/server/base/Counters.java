@@ -26,6 +26,8 @@ public final class Counters {
         WRITES_ITEM_BUSY,
         WRITES_REFUSED,
         WRITES_REPEATED,
+        WRITES_REPLAYED,
+        WRITES_KEYS_FULL,
         CHANGES_RESUMED,
         MOVES_ACROSS_RANGES,
         FLOOR_REFUSALS,

@@ -97,6 +97,11 @@ public record Heap(long bytes) {
         return Math.max(forRanges, forRanges(0)) / 4 * 3;
     }
 
+    /** The receipts of request keys: a quarter of the ranges' memory. */
+    long keyReceipts(long forRanges) {
+        return forRanges / 4;
+    }
+
     /** {@code most} bytes, or one of so many parts of a heap that is too small for that. */
     private long share(long most, int parts) {
         return Math.min(most, bytes / parts);

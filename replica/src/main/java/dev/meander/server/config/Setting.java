@@ -33,6 +33,8 @@ public enum Setting {
             1000,
             3_600_000,
             "How long notes and receipts are kept; bounds a query's duration and a write's retries"),
+    KEYS_RETENTION_MS(
+            "keys.retention-ms", 600_000, 1000, 604_800_000, "How long request keys are remembered, at least"),
     HISTORY_RETENTION_MS("history.retention-ms", 3_600_000, 1000, 604_800_000, "How long changes are kept for feeds"),
     HISTORY_MB("history.mb", 1024, 1, 1 << 14, "The most that those changes may take of one server's disk"),
     PACE_MICROS(

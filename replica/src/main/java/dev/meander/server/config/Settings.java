@@ -89,6 +89,11 @@ public final class Settings {
         return heap.notes(memoryBytes());
     }
 
+    /** The most that the receipts of request keys may take. */
+    public long keyReceiptBytes() {
+        return heap.keyReceipts(memoryBytes());
+    }
+
     public Heap heap() {
         return heap;
     }

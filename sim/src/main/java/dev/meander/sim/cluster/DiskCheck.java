@@ -11,6 +11,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Protos;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.KeySegment;
 import dev.meander.sim.world.Violation;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.RangeMeta;
@@ -128,6 +129,9 @@ final class DiskCheck {
             Row row = new Row(new ItemName(id.name), id.key);
             if (RangeKind.of(range) == RangeKind.GROUND) {
                 rows.put(row, ByteString.copyFrom(value));
+                return;
+            }
+            if (KeySegment.isSegment(id.name)) {
                 return;
             }
             HomeRow home = HomeRow.decode(ByteBuffer.wrap(value));

@@ -115,7 +115,8 @@ final class WriteOrder {
         if (pending.done) {
             return;
         }
-        if (pending.stamp != 0 && !pending.shed) {
+        // A replay leaves no receipt of its stamp, and so stops no earlier write.
+        if (pending.stamp != 0 && !pending.shed && !outcome.replayed()) {
             tellStamps(pending, outcome.error());
         }
         end(pending);

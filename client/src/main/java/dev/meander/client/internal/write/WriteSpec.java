@@ -22,8 +22,38 @@ public final class WriteSpec {
     }
 
     /** What few writes have, kept apart so that the millions of an import stay small. */
-    public record Extras(ByteString attributes, @Nullable Patch patch, Filter where, long ttlMillis, boolean foldable) {
-        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true);
+    public record Extras(
+            ByteString attributes,
+            @Nullable Patch patch,
+            Filter where,
+            long ttlMillis,
+            boolean foldable,
+            ByteString key) {
+        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true, ByteString.EMPTY);
+
+        public Extras withAttributes(ByteString other) {
+            return new Extras(other, patch, where, ttlMillis, foldable, key);
+        }
+
+        public Extras withPatch(Patch other) {
+            return new Extras(attributes, other, where, ttlMillis, foldable, key);
+        }
+
+        public Extras withWhere(Filter other) {
+            return new Extras(attributes, patch, other, ttlMillis, foldable, key);
+        }
+
+        public Extras withTtl(long millis) {
+            return new Extras(attributes, patch, where, millis, foldable, key);
+        }
+
+        public Extras unfolded() {
+            return new Extras(attributes, patch, where, ttlMillis, false, key);
+        }
+
+        public Extras withKey(ByteString other) {
+            return new Extras(attributes, patch, where, ttlMillis, foldable, other);
+        }
     }
 
     public final ItemName name;
@@ -58,10 +88,11 @@ public final class WriteSpec {
         return new WriteSpec(name, true, 0, 0, NO_VALUE, Condition.NONE, 0, Extras.NONE);
     }
 
-    /** Of its value, fields, conditions and amounts to add. */
+    /** Of its value, fields, conditions, amounts to add and key. */
     public int bytes() {
         return value.length
                 + extras.attributes.size()
+                + extras.key.size()
                 + extras.where.toWire().size()
                 + (extras.patch == null ? 0 : extras.patch.getAdd().size());
     }

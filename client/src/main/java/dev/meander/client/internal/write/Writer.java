@@ -13,6 +13,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
@@ -171,11 +173,18 @@ public final class Writer implements Lanes.Owner {
             } else {
                 delayed.add(pending);
             }
+        } else if (!pending.write.extras.key().isEmpty() && isBeforeKeys()) {
+            order.fail(pending, ErrorCode.INVALID, RequestLimits.KEYS_NEED_UPGRADE);
         } else if (pending.tour != null) {
             tour(pending, pending.tour, route, now);
         } else {
             lanes.add(pending, route, now);
         }
+    }
+
+    /** An older server would refuse all writes that came with such a one. */
+    private boolean isBeforeKeys() {
+        return cluster.feed.clusterVersion() < Protocol.SINCE_0_7;
     }
 
     /** A write sent to a server that has just died or frozen would be in doubt, when it could have been refused. */
@@ -303,10 +312,22 @@ public final class Writer implements Lanes.Owner {
                             result.getVersion(),
                             result.getExisted(),
                             null,
-                            Increments.fields(result.getFieldsAfter())));
+                            Increments.fields(result.getFieldsAfter()),
+                            result.getReplayed()));
             return;
         }
         Failure failure = result.getFailure();
+        if (result.getReplayed()) {
+            resends.answered(peer, pending);
+            order.finish(
+                    pending, new Outcome(0, false, conflictOf(pending, result).asReplayed()));
+            return;
+        }
+        if (failure.getCause().equals(Wire.KEY_IN_DOUBT)) {
+            pending.doubt();
+            order.fail(pending, ErrorCode.OUTCOME_UNKNOWN, failure.getMessage());
+            return;
+        }
         pending.overloaded = failure.getCode() == Failure.Code.OVERLOADED;
         boolean dropping = failure.getCause().equals(LayerNames.CLOSED);
         pending.turnedAway = dropping || failure.getCode() == Failure.Code.STALE_STAMP;
@@ -319,7 +340,7 @@ public final class Writer implements Lanes.Owner {
                 if (failure.getCause().equals(Wire.OVERTAKEN)) {
                     overtaken(pending, peer, failure);
                 } else {
-                    conflicted(pending, result);
+                    order.finish(pending, new Outcome(0, false, conflictOf(pending, result)));
                 }
             }
             case MISROUTED -> {
@@ -379,11 +400,10 @@ public final class Writer implements Lanes.Owner {
         }
     }
 
-    private void conflicted(PendingWrite pending, WriteResult result) {
-        MeanderException error = pending.write.needsItem() && !result.getExisted()
+    private static MeanderException conflictOf(PendingWrite pending, WriteResult result) {
+        return pending.write.needsItem() && !result.getExisted()
                 ? Errors.onLoop(ErrorCode.NOT_FOUND, "there is no item " + pending.write.name)
                 : Errors.of(result.getFailure());
-        order.finish(pending, new Outcome(0, false, error));
     }
 
     /** The attempt has had no effect. Another follows, unless it would have too little time for a known outcome. */

@@ -4,15 +4,18 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.server.range.state.RangeState;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Makes a home's table of all its stored rows. It reuses its arrays, since a start reads millions. */
 final class HomeLoader implements RangeState.Loader {
     private final HomeTable table;
     private final long expectedRows;
     private final long expired;
-    private final Consumer<HomeTable> owner;
+    private final BiConsumer<HomeTable, List<KeySegment>> owner;
+    private final List<KeySegment> segments = new ArrayList<>();
 
     /** One for each length. The table copies a name. */
     private byte[][] names = {};
@@ -21,7 +24,7 @@ final class HomeLoader implements RangeState.Loader {
     private boolean sized;
 
     /** Leaves out the receipts up to version {@code expired}. */
-    HomeLoader(Span span, long expectedRows, long expired, Consumer<HomeTable> owner) {
+    HomeLoader(Span span, long expectedRows, long expired, BiConsumer<HomeTable, List<KeySegment>> owner) {
         this.table = new HomeTable(span.start().cell(), span.end().cell());
         this.expectedRows = expectedRows;
         this.expired = expired;
@@ -47,10 +50,14 @@ final class HomeLoader implements RangeState.Loader {
 
     @Override
     public void install() {
-        owner.accept(table);
+        owner.accept(table, segments);
     }
 
     private void put(Key key, byte[] name, ByteBuffer value) {
+        if (KeySegment.isSegment(name)) {
+            segments.add(KeySegment.ofRow(key, name, value));
+            return;
+        }
         if (CutRows.isCut(name)) {
             return;
         }

@@ -98,6 +98,7 @@ public final class HomeState implements RangeState {
     private final LayerCuts cuts;
     private final RestoreFence fence;
     private final LayerFences layerFences;
+    private final KeyReceipts keys;
     private long items;
     private long bytes;
     private long highestVersion;
@@ -132,6 +133,7 @@ public final class HomeState implements RangeState {
         this.inserts = new InsertReceipts(meta);
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
+        this.keys = new KeyReceipts(span, meta);
         this.layerFences = new LayerFences(highestVersion);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
@@ -220,6 +222,16 @@ public final class HomeState implements RangeState {
 
     public ReceiptLedger ledger() {
         return ledger;
+    }
+
+    /** Whether this very write has been applied to the row, so that this is its client's retry. */
+    public boolean hasReceipt(HomeRow row, Write write) {
+        Receipt last = row.receiptOf(write.getClient(), forgotten);
+        return last != null && last.stamp() == write.getStamp();
+    }
+
+    public KeyReceipts keys() {
+        return keys;
     }
 
     public LayerCuts cuts() {
@@ -342,6 +354,9 @@ public final class HomeState implements RangeState {
         HomeBatch batch = command.getHome();
         rows.pin(List.of());
         time = batch.hasTime() ? batch.getTime() : time;
+        if (batch.hasKeyPeriods()) {
+            keys.advance(batch.getKeyPeriods(), changes);
+        }
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
         }
@@ -467,13 +482,11 @@ public final class HomeState implements RangeState {
                 || (write.getIfAbsent() && exists)
                 || (needsItem(write) && !exists)
                 || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
-        if (!conflict && WriteFence.hasWaited(write, batch.getClock()) && !(write.getOnlyAdds() && exists)) {
-            if (write.getFence() < forgotten) {
-                return refusal(WriteFence.TOO_OLD);
-            }
-            if (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write)) {
-                return refusal(WriteFence.OVERTAKEN);
-            }
+        if (!conflict
+                && WriteFence.hasWaited(write, batch.getClock())
+                && !(write.getOnlyAdds() && exists)
+                && (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write))) {
+            return refusal(write.getFence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
         highestVersion += Integer.toUnsignedLong(write.getFolded());
         long version = nextVersion(leastVersion(write, batch.getClock()));
@@ -483,6 +496,9 @@ public final class HomeState implements RangeState {
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt =
                 new Receipt(write.getClient(), write.getStamp(), version, exists, conflict, write.getFieldsAfter());
+        if (!write.getKeyDigest().isEmpty()) {
+            keys.add(write.getKeyDigest(), receipt, changes);
+        }
         List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, receipt), write, !conflict, batch);
         if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
@@ -617,6 +633,7 @@ public final class HomeState implements RangeState {
         Pending renumbered = new Pending(name, change.setVersion(version).build());
         pending.add(renumbered);
         inserts.renumber(again.getVersion(), version);
+        keys.renumber(again.getVersion(), version, changes);
         HomeRow row = table().get(name);
         List<Receipt> receipts = row.liveReceipts(forgotten, null).stream()
                 .map(r -> r.version() == again.getVersion()
@@ -650,6 +667,7 @@ public final class HomeState implements RangeState {
             Pending dropped = pending.of(name, table().get(name));
             if (dropped != null) {
                 pending.remove(dropped.change.getVersion());
+                keys.renumber(dropped.change.getVersion(), 0, changes);
             }
             HomeRow row = table().get(name);
             long deadline = place.getDeadlineMs() == 0
@@ -669,6 +687,9 @@ public final class HomeState implements RangeState {
             mend.getCutsList().forEach(step -> take(step, changes));
             cuts.version2.setBack(mend.getMark());
             fence.catchUp(mend.getRestoreOpen(), mend.getRestoreEnded());
+        }
+        if (mend.getDoubtsKeys()) {
+            keys.doubt(changes);
         }
         if (mend.getMark() != 0) {
             cuts.callOffUncut();
@@ -701,7 +722,7 @@ public final class HomeState implements RangeState {
         changes.putRow(key, name.bytes(), row.encode());
     }
 
-    private static WriteResult result(Receipt receipt) {
+    public static WriteResult result(Receipt receipt) {
         WriteResult.Builder result = WriteResult.newBuilder().setExisted(receipt.existed());
         if (receipt.conflict()) {
             String found = receipt.existed()
@@ -724,7 +745,13 @@ public final class HomeState implements RangeState {
 
     @Override
     public boolean tidy(Changes changes) {
+        keys.deleteExpired(changes);
         return rows.sweep(forgotten, changes);
+    }
+
+    @Override
+    public void save(Changes changes) {
+        keys.save(changes);
     }
 
     @Override
@@ -735,7 +762,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        RangeMeta.Builder meta = RangeMeta.newBuilder();
+        RangeMeta.Builder meta = keys.describe(RangeMeta.newBuilder());
         return cuts.describe(fence.describe(
                         time.getReachedMs() == 0 && time.getAllowanceMs() == 0 ? meta : meta.setTime(time)))
                 .setItems(items)
@@ -775,7 +802,10 @@ public final class HomeState implements RangeState {
 
     @Override
     public Loader loader() {
-        return new HomeLoader(span, items, Math.min(forgotten, rows.clean()), table -> rows.setWhole(table));
+        return new HomeLoader(span, items, Math.min(forgotten, rows.clean()), (table, segments) -> {
+            rows.setWhole(table);
+            keys.install(segments);
+        });
     }
 
     /** Rows that are not on the disk yet stay, so no read ever waits for a checkpoint. */
@@ -800,7 +830,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public long memoryBytes() {
-        return rows.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
+        return rows.memoryBytes() + keys.memoryBytes() + (counts == null ? 0 : counts.memoryBytes());
     }
 
     @Override
@@ -823,6 +853,7 @@ public final class HomeState implements RangeState {
                         .toList())
                 .build();
         HomeState right = new HomeState(moved, meta);
+        keys.splitOff(right.keys, changes);
         right.layerFences.copyFrom(layerFences);
         counts = null;
         meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));

@@ -30,7 +30,11 @@ public final class LayerCounts {
 
         @Override
         public void row(Key key, byte[] name, byte[] value) {
-            found.add(new ItemName(name), HomeRow.decode(ByteBuffer.wrap(value)).exists() ? 1 : 0);
+            if (!KeySegment.isSegment(name)) {
+                found.add(
+                        new ItemName(name),
+                        HomeRow.decode(ByteBuffer.wrap(value)).exists() ? 1 : 0);
+            }
         }
     }
 

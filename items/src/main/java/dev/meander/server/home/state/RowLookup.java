@@ -53,7 +53,7 @@ final class RowLookup implements RangeState.Loader {
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
-        rows.replace(new ItemName(name), HomeRow.decode(ByteBuffer.wrap(value)));
+        rows.computeIfPresent(new ItemName(name), (_, _) -> HomeRow.decode(ByteBuffer.wrap(value)));
     }
 
     @Override

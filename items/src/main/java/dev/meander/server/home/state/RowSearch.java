@@ -32,6 +32,9 @@ final class RowSearch implements Disk.RowReader {
 
     @Override
     public void row(Key key, byte[] name, byte[] value) {
+        if (KeySegment.isSegment(name)) {
+            return;
+        }
         if ((found.size() >= most || ++read > MAX_READ) && key.cell() != lastCell) {
             // A listing shows this, and the row may be of any layer.
             next = Cells.coarseBetween(new Key(lastCell, 0), key);

@@ -56,6 +56,7 @@ final class HomeLeader {
     final HomeLog log;
     final ExpiryClock time;
     final ReceiptRoom receipts;
+    final KeyedWrites keyed;
 
     private final HomeReads reads;
     private final Replica replica;
@@ -85,6 +86,7 @@ final class HomeLeader {
             GroundCaller ground,
             HomeReads reads,
             Uptimes uptimes,
+            KeyRoom keyRoom,
             Replica replica,
             Leadership leadership) {
         this.services = services;
@@ -98,6 +100,7 @@ final class HomeLeader {
         this.holdChanges = replica.holdChanges();
         this.inheritedIndex = leadership.lastIndex();
         this.receipts = new ReceiptRoom(state.ledger(), ground.room, services.counters());
+        this.keyed = new KeyedWrites(this, keyRoom);
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

@@ -191,7 +191,8 @@ final class HomeLog {
                         && donePacked.isEmpty()
                         && toLog.isEmpty()
                         && toRenumber.isEmpty()
-                        && !home.time.hasNews())) {
+                        && !home.time.hasNews()
+                        && !home.keyed.isPeriodOver())) {
             return;
         }
         List<ItemWrite> writes = toLog;
@@ -221,6 +222,7 @@ final class HomeLog {
             writes.forEach(itemWrite -> batch.addInspected(itemWrite.inspected));
         }
         home.time.addTo(batch);
+        home.keyed.addTo(batch);
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
         propose(batch, result -> logged(again, writes, (Decision[]) result));
     }

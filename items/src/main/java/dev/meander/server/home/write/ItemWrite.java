@@ -24,6 +24,7 @@ import dev.meander.server.home.link.Inspector;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState.Decision;
 import dev.meander.server.home.state.HomeState.Pending;
+import dev.meander.server.home.state.KeyReceipt;
 import dev.meander.server.home.state.ReceiptLedger.Growth;
 import dev.meander.server.home.write.HomeLeader.Request;
 import dev.meander.wire.Change;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class ItemWrite implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
 
-    private static final Failure TOO_MANY_FIELDS = Wire.failure(
+    static final Failure TOO_MANY_FIELDS = Wire.failure(
             Failure.Code.TOO_LARGE,
             "the patch would leave the item with more than " + Attributes.MAX_FIELDS + " fields");
 
@@ -171,6 +172,12 @@ final class ItemWrite implements GroundCaller.Sender {
                 ? HomeRow.NOWHERE
                 : Geo.cell(write.getLat(), write.getLon());
         row = home.state().table().get(name);
+        WriteResult settled = home.keyed.settle(write, row);
+        if (settled != null) {
+            // Not at once, or a long queue of repeats would be answered by recursion.
+            home.replicas.beforeFlush(() -> home.whenShown(() -> tell(settled)));
+            return;
+        }
         inspected = needsInspection(write) && home.state().isItem(name, row) ? row.version() : 0;
         fresh = row.equals(HomeRow.ABSENT);
         check(row.cell());
@@ -298,7 +305,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 home.state().ledger().growth(row, write(), home.services.clock().now());
         Failure refusal = home.receipts.reserve(name.layer(), terms().granted(), growth);
         reserved = refusal == null ? growth : Growth.NONE;
-        return refusal;
+        return refusal != null ? refusal : home.keyed.reserve(name.layer(), terms().granted(), write(), row);
     }
 
     /** The write goes into an entry, and from then on may take effect. */
@@ -306,7 +313,14 @@ final class ItemWrite implements GroundCaller.Sender {
         passed(ServerStage.HOME_QUEUE);
         proposed = true;
         // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
-        return unmet ? write().toBuilder().setUnmet(true).clearValue().build() : write();
+        if (!unmet) {
+            return write();
+        }
+        Write.Builder ruledOut = write().toBuilder().setUnmet(true).clearValue();
+        if (TOO_MANY_FIELDS.equals(objection) && !ruledOut.getKeyDigest().isEmpty()) {
+            ruledOut.setKeyDigest(KeyReceipt.withTooManyFields(ruledOut.getKeyDigest()));
+        }
+        return ruledOut.build();
     }
 
     private HomeLeader.Terms terms() {

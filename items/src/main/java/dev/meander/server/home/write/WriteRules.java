@@ -26,6 +26,12 @@ final class WriteRules {
         if (!write.getFieldsAfter().isEmpty()) {
             throw new IllegalArgumentException("only a server sets fields_after");
         }
+        if (!write.getKeyDigest().isEmpty()) {
+            throw new IllegalArgumentException("only a server sets key_digest");
+        }
+        if (write.getKey().size() > RequestLimits.MAX_KEY_BYTES) {
+            throw new IllegalArgumentException(RequestLimits.KEY_RULE);
+        }
         if (write.getTtlMs() < 0 || write.getTtlMs() > RequestLimits.MAX_TTL.toMillis()) {
             throw new IllegalArgumentException(RequestLimits.TTL_RULE);
         }

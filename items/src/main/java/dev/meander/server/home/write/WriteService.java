@@ -21,6 +21,8 @@ import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.KeyReceipt;
+import dev.meander.server.home.state.KeyReceipts;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
@@ -50,6 +52,7 @@ public final class WriteService {
     public final GroundCaller ground;
     private final HomeReads reads;
     private final WriteBudget room;
+    private final KeyRoom keyRoom;
     private final Uptimes uptimes;
     private final WriteReplies replies;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
@@ -63,6 +66,8 @@ public final class WriteService {
         this.room = new WriteBudget(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
                 services.settings().heap());
+        this.keyRoom = new KeyRoom(
+                services.settings().keyReceiptBytes(), services.settings().nanos(Setting.KEYS_RETENTION_MS));
         this.ground = new GroundCaller(services, replicas, steps, room);
     }
 
@@ -99,7 +104,7 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            HomeLeader.Request one = new HomeLeader.Request(name, dated(write), terms, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, toLog(name, write), terms, result -> {
                 room.leave(bytes);
                 if (!handBacks.isEmpty()) {
                     handBacks.remove(position);
@@ -120,14 +125,19 @@ public final class WriteService {
         outcomes.countDown();
     }
 
-    /** By this server's clock, since a gateway's idea of it is behind by the delay of a reply. */
-    private Write dated(Write write) {
-        return write.getCaller() == 0
-                ? write
-                : write.toBuilder()
-                        .setBegan(services.clock().now() - Math.max(0, write.getWaitedMicros()))
-                        .clearWaitedMicros()
-                        .build();
+    private Write toLog(ItemName name, Write write) {
+        if (write.getCaller() == 0 && write.getKey().isEmpty()) {
+            return write;
+        }
+        Write.Builder logged = write.toBuilder().clearKey().clearWaitedMicros();
+        if (write.getCaller() != 0) {
+            // By this server's clock, since a gateway's idea of it is behind by the delay of a reply.
+            logged.setBegan(services.clock().now() - Math.max(0, write.getWaitedMicros()));
+        }
+        if (!write.getKey().isEmpty()) {
+            logged.setKeyDigest(KeyReceipt.digest(name, write));
+        }
+        return logged.build();
     }
 
     private static Set<String> grantedLayers(WriteRequest request, Caller caller) {
@@ -153,17 +163,25 @@ public final class WriteService {
             }
         }
         long pendingBytes = 0;
+        long keyBytes = 0;
         Map<String, Long> receiptBytes = new HashMap<>();
         for (Replica home : List.copyOf(replicas.overlapping(Span.HOMES))) {
             pendingBytes += home.state().pendingBytes();
             ((HomeState) home.state()).ledger().addBulkyBytesTo(receiptBytes);
             reads.sweepTombstones(home);
+            reads.loadKeys(home);
+            KeyReceipts keys = ((HomeState) home.state()).keys();
+            keys.notePeriod(nowNanos);
+            keyBytes += keys.memoryBytes();
             HomeLeader leader = leaderOf(home);
-            if (leader != null) {
+            if (leader == null) {
+                keys.dropIndex();
+            } else {
                 leader.tick(nowNanos);
                 leader.expire(Math.ceilDiv(MAX_EXPIRING, leaders.size()));
             }
         }
+        keyRoom.setHeld(keyBytes, nowNanos);
         room.setPendingBytes(pendingBytes);
         room.setReceiptBytes(receiptBytes);
         ground.tick(nowNanos);
@@ -213,7 +231,7 @@ public final class WriteService {
         if (leadership == null || home.isHeld()) {
             return null;
         }
-        leader = new HomeLeader(services, replicas, ground, reads, uptimes, home, leadership);
+        leader = new HomeLeader(services, replicas, ground, reads, uptimes, keyRoom, home, leadership);
         leaders.put(home.id(), leader);
         leader.proceed();
         return leader;
@@ -229,7 +247,8 @@ public final class WriteService {
         if (write.getClient() <= 0 || write.getCaller() < 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id above 0");
         }
-        if (write.getCaller() != 0 && services.version().current() < Protocol.SINCE_0_7) {
+        if ((write.getCaller() != 0 || !write.getKey().isEmpty())
+                && services.version().current() < Protocol.SINCE_0_7) {
             return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
         }
         if (!services.clock().admitsStamp(write.getOutranksDoubt() ? write.getStampedAt() : write.getStamp())) {

@@ -1,0 +1,137 @@
+package dev.meander.server.home.state;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a {@link KeyReceipt} by its item and key. Only a leader has one. It is a hash table that is probed linearly, and whose places
+ * hold 32 bits of the digest and the receipt's address. Those of expired receipts stay until it is next resized.
+ */
+final class KeyIndex {
+    private static final double FULL_LOAD = 0.8;
+    private static final double FRESH_LOAD = 0.5;
+    private static final int LEAST_PLACES = 16;
+
+    /** The home's own list, in the order of their addresses. */
+    private final List<KeySegment> segments;
+
+    /** Addresses count from just below this, so that no place in use is 0. */
+    private final long base;
+
+    private final Map<Long, Long> renumbered = new HashMap<>();
+    private long[] places;
+    private int used;
+
+    /** Of at least one segment. */
+    KeyIndex(List<KeySegment> segments) {
+        this.segments = segments;
+        this.base = segments.getFirst().address - 1;
+        this.places = placesFor(segments.stream().mapToLong(KeySegment::size).sum() / KeyReceipt.FIXED_BYTES);
+        segments.forEach(segment -> segment.forEach(at -> add(segment, at)));
+    }
+
+    /** If not, another must be made. */
+    boolean reaches(long address) {
+        return address - base <= 0xFFFFFFFFL;
+    }
+
+    long memoryBytes() {
+        return (long) Long.BYTES * places.length;
+    }
+
+    void add(KeySegment segment, int at) {
+        ByteBuffer bytes = segment.bytes();
+        if (KeyReceipt.isRenumbering(bytes, at)) {
+            renumbered.put(bytes.getLong(at), KeyReceipt.versionAt(bytes, at));
+            return;
+        }
+        if (++used > FULL_LOAD * places.length) {
+            resize();
+        }
+        enter((long) bytes.getInt(at + Long.BYTES) << Integer.SIZE | (segment.address + at - base));
+    }
+
+    @Nullable
+    KeyReceipt find(ByteString digest) {
+        ByteBuffer wanted = digest.asReadOnlyByteBuffer().slice();
+        int hash = wanted.getInt(Long.BYTES);
+        for (int place = start(hash); places[place] != 0; place = next(place)) {
+            if ((int) (places[place] >>> Integer.SIZE) == hash && isLive(places[place])) {
+                long address = addressOf(places[place]);
+                KeySegment segment = segmentAt(address);
+                int at = (int) (address - segment.address);
+                ByteBuffer bytes = segment.bytes();
+                if (bytes.getLong(at) == wanted.getLong(0)
+                        && bytes.getLong(at + Long.BYTES) == wanted.getLong(Long.BYTES)) {
+                    return latest(KeyReceipt.read(bytes, at));
+                }
+            }
+        }
+        return null;
+    }
+
+    private KeyReceipt latest(KeyReceipt receipt) {
+        Long later = renumbered.get(receipt.version());
+        return later == null ? receipt : latest(receipt.withVersion(later));
+    }
+
+    /** The last that begins at or before it. */
+    private KeySegment segmentAt(long address) {
+        int low = 0;
+        for (int high = segments.size() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (segments.get(middle).address <= address) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return segments.get(low);
+    }
+
+    private void resize() {
+        long[] old = places;
+        used = 1;
+        for (long entry : old) {
+            used += isLive(entry) ? 1 : 0;
+        }
+        places = placesFor(used);
+        for (long entry : old) {
+            if (isLive(entry)) {
+                enter(entry);
+            }
+        }
+    }
+
+    private boolean isLive(long entry) {
+        return entry != 0 && addressOf(entry) >= segments.getFirst().address;
+    }
+
+    private long addressOf(long entry) {
+        return base + (entry & 0xFFFFFFFFL);
+    }
+
+    private void enter(long entry) {
+        int place = start((int) (entry >>> Integer.SIZE));
+        while (places[place] != 0) {
+            place = next(place);
+        }
+        places[place] = entry;
+    }
+
+    private int start(int hash) {
+        return (int) ((Integer.toUnsignedLong(hash) * places.length) >>> Integer.SIZE);
+    }
+
+    private int next(int place) {
+        return place + 1 == places.length ? 0 : place + 1;
+    }
+
+    private static long[] placesFor(long receipts) {
+        return new long[(int) Math.max(LEAST_PLACES, receipts / FRESH_LOAD)];
+    }
+}

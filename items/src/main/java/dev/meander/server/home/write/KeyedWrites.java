@@ -1,0 +1,124 @@
+package dev.meander.server.home.write;
+
+import static dev.meander.server.base.Counters.Event.WRITES_KEYS_FULL;
+import static dev.meander.server.base.Counters.Event.WRITES_REPLAYED;
+import static dev.meander.server.home.write.HomeLeader.failed;
+
+import dev.meander.protocol.Clocks;
+import dev.meander.protocol.Wire;
+import dev.meander.server.base.Overload;
+import dev.meander.server.config.Setting;
+import dev.meander.server.home.state.HomeRow;
+import dev.meander.server.home.state.HomeState;
+import dev.meander.server.home.state.KeyReceipt;
+import dev.meander.server.home.state.KeyReceipts;
+import dev.meander.wire.Failure;
+import dev.meander.wire.HomeBatch;
+import dev.meander.wire.Write;
+import dev.meander.wire.WriteResult;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a home's leader does for request keys.
+ *
+ * <p>The problem: a caller whose booking got no reply sends it again, perhaps through another gateway. Its stamp is then another, so
+ * only the caller can say that the two are one. It gives both the same key, and the home answers the second from the first's receipt.
+ *
+ * <p>Invariant: of the writes with one item and key, at most one is applied while its receipt lasts. The leader alone looks for the
+ * receipt, when a write's turn has come and before it is logged. That is enough, for these reasons:
+ *
+ * <ul>
+ *   <li>Writes of one name take turns, so an earlier one with the key has been applied, and the ground has followed it. Without that, two
+ *       repeats that came together would both find nothing, or one would be told "saved" before any search shows the write.
+ *   <li>A new leader takes no write until it has applied all that its predecessors logged, and finishes their changes first.
+ *   <li>A leader that has been deposed may lack a receipt, but then its entry does not commit. Any receipt that it has is committed.
+ * </ul>
+ *
+ * <p>A write that is refused for load, an outage or its fence leaves no receipt, so its repeat is applied.
+ */
+final class KeyedWrites {
+    /** A receipt outlasts the retention by the period in which it was made, and by these for a repeat that waits on its way. */
+    private static final int SPARE_PERIODS = 2;
+
+    private static final WriteResult LOADING =
+            failed(Wire.failure(Failure.Code.NOT_SENT, "the item's home is still reading its request keys"));
+    private static final WriteResult OTHER_REQUEST =
+            failed(Wire.failure(Failure.Code.INVALID, "the key has been used for another request to this item"));
+    private static final WriteResult IN_DOUBT = failed(Wire.failure(
+            Failure.Code.IN_DOUBT,
+            Wire.KEY_IN_DOUBT,
+            "a recovery may have lost the outcome of an earlier request with its key, so it was not made now; read the item,"
+                    + " and write it without a key, with a condition"));
+
+    private final HomeLeader home;
+    private final KeyRoom room;
+
+    /** The last that it has proposed. */
+    private int proposedPeriod;
+
+    KeyedWrites(HomeLeader home, KeyRoom room) {
+        this.home = home;
+        this.room = room;
+    }
+
+    /** The answer to a write whose turn has come, or null if it is to be logged. */
+    @Nullable
+    WriteResult settle(Write write, HomeRow row) {
+        // The client's own retry is answered from its stamp's receipt, and is no replay to its caller.
+        if (write.getKeyDigest().isEmpty() || home.state().hasReceipt(row, write)) {
+            return null;
+        }
+        KeyReceipts keys = home.state().keys();
+        if (!keys.isLoaded()) {
+            return LOADING;
+        }
+        KeyReceipt receipt = keys.find(write.getKeyDigest());
+        if (receipt == null) {
+            return keys.isInDoubt() ? IN_DOUBT : null;
+        }
+        if (!receipt.isOf(write.getKeyDigest())) {
+            return OTHER_REQUEST;
+        }
+        if (receipt.isUndone()) {
+            return IN_DOUBT;
+        }
+        home.services.counters().count(WRITES_REPLAYED);
+        WriteResult first = receipt.hadTooManyFields()
+                ? WriteResult.newBuilder()
+                        .setFailure(ItemWrite.TOO_MANY_FIELDS)
+                        .setExisted(true)
+                        .build()
+                : HomeState.result(receipt.outcome());
+        return first.toBuilder().setReplayed(true).build();
+    }
+
+    /** For a write that is about to be logged: why there is no room for its key's receipt, or null. */
+    @Nullable
+    Failure reserve(String layer, Set<String> granted, Write write, HomeRow row) {
+        return write.getKeyDigest().isEmpty()
+                        || home.state().hasReceipt(row, write)
+                        || room.take(layer, granted, KeyReceipt.bytesFor(write))
+                ? null
+                : Overload.refuse(
+                        home.services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");
+    }
+
+    /** Whether the next period is to be logged. */
+    boolean isPeriodOver() {
+        KeyReceipts keys = home.state().keys();
+        return keys.notePeriod(home.services.loop().nanos()) >= KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
+                && proposedPeriod <= keys.period();
+    }
+
+    void addTo(HomeBatch.Builder batch) {
+        if (isPeriodOver()) {
+            proposedPeriod = home.state().keys().period() + 1;
+            long kept = 1
+                    + SPARE_PERIODS
+                    + Math.ceilDiv(home.services.settings().nanos(Setting.KEYS_RETENTION_MS), KeyReceipts.PERIOD_NANOS);
+            batch.getKeyPeriodsBuilder().setPeriod(proposedPeriod).setForgotten((int)
+                    Math.max(0, proposedPeriod + 1 - kept));
+        }
+    }
+}
