@@ -46,6 +46,9 @@ public final class Simulation {
     /** One run in so many has consumers of the change feed. */
     private static final int ONE_FOLLOWED_IN = 3;
 
+    /** One run in so many has request keys. None of them mixes two builds. */
+    private static final int ONE_KEYED_IN = 4;
+
     /** One run in so many is followed by a {@link HistoryChurn}, in a cluster of its own. */
     private static final int ONE_CHURN_IN = 23;
 
@@ -82,6 +85,7 @@ public final class Simulation {
                             seed % ONE_DROPPING_IN == 3,
                             seed % ONE_DRILL_IN == 2,
                             seed % ONE_FOLLOWED_IN == 1,
+                            seed % ONE_KEYED_IN == 2,
                             seed >= FIRST_FILTERING);
             if (seed % ONE_CHURN_IN == 11) {
                 world.count("run.history-churn");
@@ -95,7 +99,8 @@ public final class Simulation {
         return new Result(seed, world.fingerprint(), world.counts(), failure);
     }
 
-    private void run(boolean upgrading, boolean dropping, boolean drilling, boolean followed, boolean filtering) {
+    private void run(
+            boolean upgrading, boolean dropping, boolean drilling, boolean followed, boolean keyed, boolean filtering) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -134,6 +139,9 @@ public final class Simulation {
         boolean disastrous = !calm && world.chance(0.15);
         leases.start();
         workload.start();
+        if (keyed) {
+            workload.startKeys();
+        }
         if (dropping) {
             workload.startFairs();
             if (rollout == null) {

@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -113,6 +114,27 @@ public final class SimClient {
                 writes ->
                         writes.size() == 1 ? client.write(writes.getFirst()).thenApply(List::of) : client.batch(writes),
                 done);
+    }
+
+    /** Makes the edit under a request key, through any of these clients. See {@link KeyedWrite}. */
+    void writeWithKey(Edit edit, List<SimClient> clients, BooleanSupplier stopped, Consumer<List<Outcome>> done) {
+        long began = world.now();
+        Change change = history.begin(edit.name, edit.place, edit.padding, edit.condition, edit.details, began);
+        world.trace(() -> computer + " begins " + change.name + " " + change + " with a key");
+        Write write = toWrite(change).key(Long.toHexString(world.random().nextLong()));
+        new KeyedWrite(world, clients, write, stopped, (client, outcome) -> {
+                    client.record(change, outcome, began);
+                    done.accept(List.of(outcome));
+                })
+                .start();
+    }
+
+    /** Outside the history. */
+    void send(Write write, Consumer<Outcome> done) {
+        begin(() -> await(client.write(write), (outcome, error) -> {
+            done.accept(outcome != null ? outcome : new Outcome(0, false, error));
+            running--;
+        }));
     }
 
     /** As an import does it. */

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
+import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,6 +50,7 @@ public final class Workload {
     private final long restNanos;
     private int fairs;
     private boolean filtering;
+    private boolean keyed;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -92,6 +95,11 @@ public final class Workload {
     /** Adds IN and BETWEEN, filters on writes, and many searches in one call. */
     public void startFiltering() {
         filtering = true;
+    }
+
+    /** Gives half of the single writes request keys, and repeats them. */
+    public void startKeys() {
+        keyed = true;
     }
 
     /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
@@ -182,7 +190,7 @@ public final class Workload {
         List<Edit> edits = Stream.generate(() -> world.chance(0.6) ? bounce() : drift(world.pick(drifters).name))
                 .limit(world.chance(0.1) ? world.between(2, 8) : 1)
                 .toList();
-        client.write(edits, outcomes -> {
+        Consumer<List<Outcome>> done = outcomes -> {
             for (int i = 0; i < edits.size(); i++) {
                 if (outcomes.get(i).saved() && outcomes.get(i).version() > 0) {
                     versions.put(edits.get(i).name(), outcomes.get(i).version());
@@ -194,7 +202,12 @@ public final class Workload {
                 world.pick(clients).read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, result -> {});
             }
             rest(() -> write(client));
-        });
+        };
+        if (keyed && edits.size() == 1 && world.chance(0.5)) {
+            client.writeWithKey(edits.getFirst(), clients, () -> stopped, done);
+        } else {
+            client.write(edits, done);
+        }
     }
 
     private Edit move(Resident resident) {
