@@ -29,24 +29,31 @@ public record Change(
      *
      * @param removed the fields that a patch takes away
      * @param ttl in seconds, or 0 if none is given
+     * @param key its request key, or empty
      */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public record Extras(
-            boolean patch, Map<String, Object> fields, List<String> removed, List<Where> where, double ttl) {
+            boolean patch,
+            Map<String, Object> fields,
+            List<String> removed,
+            List<Where> where,
+            double ttl,
+            String key) {
         public static final Extras NONE = put(Map.of());
 
         public Extras {
             fields = Objects.requireNonNullElse(fields, Map.of());
             removed = Objects.requireNonNullElse(removed, List.of());
             where = Objects.requireNonNullElse(where, List.of());
+            key = Objects.requireNonNullElse(key, "");
         }
 
         public static Extras put(Map<String, Object> fields) {
-            return new Extras(false, fields, List.of(), List.of(), 0);
+            return new Extras(false, fields, List.of(), List.of(), 0, "");
         }
 
         public static Extras patch(Map<String, Object> fields, String... removed) {
-            return new Extras(true, fields, List.of(removed), List.of(), 0);
+            return new Extras(true, fields, List.of(removed), List.of(), 0, "");
         }
 
         /** With a null for each that is removed. */
@@ -57,11 +64,15 @@ public record Change(
         }
 
         public Extras onlyIf(Where... conditions) {
-            return new Extras(patch, fields, removed, List.of(conditions), ttl);
+            return new Extras(patch, fields, removed, List.of(conditions), ttl, key);
         }
 
         public Extras lasting(double seconds) {
-            return new Extras(patch, fields, removed, where, seconds);
+            return new Extras(patch, fields, removed, where, seconds, key);
+        }
+
+        public Extras keyed(String other) {
+            return new Extras(patch, fields, removed, where, ttl, other);
         }
     }
 

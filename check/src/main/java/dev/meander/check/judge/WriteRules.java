@@ -60,6 +60,10 @@ final class WriteRules {
                 call.ok() && !change.extras().where().isEmpty());
         verdicts.count(
                 DURABLE, "  with a time to live", call.ok() && change.extras().ttl() > 0);
+        verdicts.count(
+                DURABLE,
+                "  with a request key",
+                call.ok() && !change.extras().key().isEmpty());
         verdicts.count(DURABLE, "  conditional", call.ok() && change.condition() != Condition.NONE);
         verdicts.count(
                 DURABLE,

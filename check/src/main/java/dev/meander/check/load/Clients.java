@@ -20,9 +20,11 @@ import dev.meander.check.load.Door.Row;
 import dev.meander.check.load.Door.Rows;
 import dev.meander.check.load.Door.Saved;
 import dev.meander.client.ClientOptions;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.protocol.RequestLimits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +103,62 @@ public final class Clients implements AutoCloseable {
 
     Write write(Change change, Role role) {
         return write(change, role, patient);
+    }
+
+    /**
+     * Sends a put that has a request key through any doors, until it is saved or so many tries have failed, and records that as one
+     * write. Null, with nothing recorded, if the cluster takes no keys now.
+     */
+    @Nullable
+    Write writeUntilSaved(Change change, int tries, RandomGenerator random) {
+        long start = recorder.now();
+        MeanderException failure = null;
+        Door door = patient;
+        for (int i = 0; i < tries; i++) {
+            door = anyDoor(random);
+            try {
+                Saved saved = door.write(change, () -> {});
+                Write write =
+                        new Write(change, ended(Role.LOAD, door, start, false, null), saved.version(), saved.existed());
+                recorder.add(write);
+                return write;
+            } catch (MeanderException e) {
+                if (takesNoKeys(e)) {
+                    break;
+                }
+                failure = failure != null && failure.code() == ErrorCode.OUTCOME_UNKNOWN ? failure : e;
+            }
+        }
+        if (failure == null) {
+            return null;
+        }
+        Write failed = new Write(change, ended(Role.LOAD, door, start, false, failure), 0, null);
+        recorder.add(failed);
+        return failed;
+    }
+
+    /** Before the upgrade, and for some minutes after a recovery. Either way this try has changed nothing. */
+    private static boolean takesNoKeys(MeanderException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains(RequestLimits.KEYS_NEED_UPGRADE) || message.contains("a recovery may have lost");
+    }
+
+    /** Of a saved put with a request key. It is not recorded as a write, so the judge finds any effect unexplained. */
+    void repeat(Write first, RandomGenerator random) {
+        String told;
+        try {
+            told = "version " + anyDoor(random).write(first.change(), () -> {}).version();
+        } catch (MeanderException e) {
+            if (e.code() != ErrorCode.INVALID) {
+                return;
+            }
+            told = e.toString();
+        }
+        recorder.expect(
+                Promise.DURABLE,
+                "repeats of a request key that got the first outcome",
+                told.equals("version " + first.version()),
+                first + " was then told " + told);
     }
 
     Seen read(Query query, RandomGenerator random) {

@@ -85,6 +85,9 @@ final class HttpDoor implements Door {
         if (extras.ttl() > 0) {
             body.put("ttl_s", extras.ttl());
         }
+        if (!extras.key().isEmpty()) {
+            body.put("key", extras.key());
+        }
         return new Saved(version(send(extras.patch() ? "PATCH" : "PUT", path, body)), null);
     }
 

@@ -46,8 +46,9 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
     @Override
     public Saved write(Change change, Runnable onEnd) {
         try {
+            String key = change.extras().key();
             Outcome outcome = client.async()
-                    .write(request(change))
+                    .write(key.isEmpty() ? request(change) : request(change).key(key))
                     .whenComplete((_, _) -> onEnd.run())
                     .join();
             return new Saved(outcome.version(), outcome.existed());

@@ -27,6 +27,7 @@ public final class Workload implements Load {
     private static final int RIDERS = 12;
     private static final int GATES = 40;
     private static final int FANS_PER_GATE = 20;
+    private static final int TICKETS = 12;
     private static final int SEARCHERS = 36;
 
     /** The crowd comes for the first half of this time, and leaves in the second. */
@@ -66,6 +67,9 @@ public final class Workload implements Load {
         crew.hire(RIDERS, 0.04 * rate, (i, random) -> ride(world.item("bike", i % BIKES), random));
         for (int gate = 0; gate < GATES; gate++) {
             crew.repeat(0.25 * rate / GATES, new Gate(gate)::step);
+        }
+        for (int i = 0; i < TICKETS; i++) {
+            crew.repeat(0.02 * rate / TICKETS, new Tickets(clients, world.item("ticket", i))::step);
         }
         crew.hire(SEARCHERS, 0.2 * rate, (i, random) -> clients.read(varied(search(i, random), random), random));
         crew.hire(4, 0.01 * rate, (_, random) -> clients.read(varied(wideSearch(random), random), random));
