@@ -1,5 +1,6 @@
 package dev.meander.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,7 +59,8 @@ class RequestKeysOverHttpTest {
         String body = "{\"lat\":1,\"lon\":2}";
         String reply = Http.raw(
                 http.port(),
-                "PUT " + Http.item("doors", "a") + " HTTP/1.0\r\n" + KEY + ": clé\r\nContent-Length: " + body.length()
+                "PUT " + Http.item("doors", "a") + " HTTP/1.0\r\n" + KEY + ": "
+                        + new String("clé".getBytes(UTF_8), ISO_8859_1) + "\r\nContent-Length: " + body.length()
                         + "\r\n\r\n" + body);
         assertThat(reply).contains("version").doesNotContain("replayed");
 
@@ -68,7 +70,7 @@ class RequestKeysOverHttpTest {
                         .asBoolean())
                 .isTrue();
         assertThat(rig.client
-                        .write(Write.put("doors", "a", 1, 2, "".getBytes(UTF_8)).key("clé"))
+                        .write(Write.put("doors", "a", 1, 2, new byte[0]).key("clé"))
                         .replayed())
                 .isTrue();
     }

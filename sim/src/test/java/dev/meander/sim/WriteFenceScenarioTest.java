@@ -170,6 +170,18 @@ class WriteFenceScenarioTest {
     }
 
     @Test
+    void aLongPipelineIsNotStoppedByWhatWasWrittenJustBeforeIt() {
+        stage.cluster.network.lag(slow.computer, 20 * MILLIS);
+        other.call("GEOADD bikes 2 2 old", "GEOADD lockers 2 2 a");
+        List<String> commands = new ArrayList<>(Collections.nCopies(250, "ZREM shops a"));
+        commands.addAll(List.of("ZREM bikes old", "DEL lockers"));
+        long began = stage.world.now();
+
+        assertThat(caller.call(commands.toArray(String[]::new))).endsWith(":1", ":1");
+        assertThat(stage.world.now() - began).isBetween(8 * SECONDS, 14 * SECONDS);
+    }
+
+    @Test
     void writesThatBeganTogetherAllOutlastAFailover() {
         List<Caller> callers = new ArrayList<>(List.of(other));
         IntStream.range(0, 20).forEach(_ -> callers.add(gateway.connect()));
