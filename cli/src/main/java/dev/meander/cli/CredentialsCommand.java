@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             GrantCommands.Grant.class,
             GrantCommands.Renew.class,
+            GrantCommands.Limit.class,
             GrantCommands.Revoke.class,
             GrantCommands.Listing.class
         })
@@ -40,7 +41,8 @@ final class CredentialsCommand extends Subcommand {
     public Integer call() throws IOException {
         Path dir = given;
         if (dir == null) {
-            throw new IllegalArgumentException("give a new folder for the credentials, or grant, revoke or grants");
+            throw new IllegalArgumentException(
+                    "give a new folder for the credentials, or grant, limit, revoke or grants");
         }
         if (replaced == null) {
             Credentials.create(dir, hosts);

@@ -3,11 +3,14 @@ package dev.meander.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.meander.client.Grants;
 import dev.meander.client.MeanderClient;
 import dev.meander.net.Credentials;
 import dev.meander.wire.AccessGrant;
+import dev.meander.wire.GrantLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -162,7 +165,62 @@ final class GrantCommands {
         }
     }
 
-    @Command(name = "grants", description = "List the grants, with their rights and layers.")
+    @Command(
+            name = "limit",
+            description =
+                    "Bound what a grant may ask of the whole cluster. Limits that are not named stay, and 0 lifts one.")
+    static final class Limit extends ClientCommand {
+        @Parameters(paramLabel = "NAME", description = "The grant's.")
+        private String name = "";
+
+        @Option(
+                names = "--cpu-ms-per-s",
+                paramLabel = "N",
+                description = "The servers' time for its reads. 1000 is one core.")
+        private @Nullable Integer cpuMillis;
+
+        @Option(names = "--writes-per-s", paramLabel = "N", description = "Each write of a batch counts.")
+        private @Nullable Integer writes;
+
+        @Option(
+                names = "--max-ranges",
+                paramLabel = "N",
+                description = "How many ranges the area of one search may meet.")
+        private @Nullable Integer ranges;
+
+        @Override
+        public Integer call() {
+            try (MeanderClient client = cluster.connect()) {
+                GrantLimits limits = new Grants(client).limit(name, next -> {
+                    Optional.ofNullable(cpuMillis).ifPresent(next::setCpuMsPerS);
+                    Optional.ofNullable(writes).ifPresent(next::setWritesPerS);
+                    Optional.ofNullable(ranges).ifPresent(next::setMaxRanges);
+                });
+                if (json) {
+                    terminal().printJson(ImmutableMap.of("name", name, "limits", byName(limits)));
+                } else {
+                    terminal().print(name + "\t" + (byName(limits).isEmpty() ? "no limits" : describe(limits)));
+                }
+            }
+            return Exit.OK;
+        }
+    }
+
+    /** Those that are set. */
+    private static Map<String, Integer> byName(GrantLimits limits) {
+        return Maps.filterValues(
+                ImmutableMap.of(
+                        "cpu_ms_per_s", limits.getCpuMsPerS(),
+                        "writes_per_s", limits.getWritesPerS(),
+                        "max_ranges", limits.getMaxRanges()),
+                limit -> limit != 0);
+    }
+
+    private static String describe(GrantLimits limits) {
+        return Joiner.on(',').withKeyValueSeparator('=').join(byName(limits));
+    }
+
+    @Command(name = "grants", description = "List the grants, with their rights, layers and limits.")
     static final class Listing extends ClientCommand {
         @Override
         public Integer call() {
@@ -177,6 +235,7 @@ final class GrantCommands {
                     grants.forEach(grant -> terminal()
                             .print(grant.getName() + "\t" + String.join(",", rights(grant)) + "\t"
                                     + Terminal.visible(String.join(",", grant.getLayersList()))
+                                    + (grant.hasLimits() ? "\t" + describe(grant.getLimits()) : "")
                                     + (end(grant) == null ? "" : "\tuntil " + end(grant))));
                 }
             }
@@ -187,6 +246,7 @@ final class GrantCommands {
             Map<String, Object> fields = new LinkedHashMap<>(ImmutableMap.of(
                     "name", grant.getName(), "allow", rights(grant), "layers", List.copyOf(grant.getLayersList())));
             Optional.ofNullable(end(grant)).ifPresent(end -> fields.put("until", end));
+            fields.put("limits", byName(grant.getLimits()));
             return fields;
         }
 

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -163,6 +164,80 @@ class GrantsTest {
                 assertRefused(() -> client.watch(Watch.of(search), _ -> false));
             }
         }
+    }
+
+    @Test
+    void aLimitOnWritesHoldsThroughEveryDoorForThatGrantAlone() throws Exception {
+        grant("slow", "read,write");
+        assertThat(limit("slow", "--writes-per-s=10")).isEqualTo("slow\twrites_per_s=10\n");
+        String put = "PUT /v1/layers/slow/items/a {\"lat\":1,\"lon\":2}";
+        String batch = IntStream.range(0, 600)
+                .mapToObj(i -> "{\"op\":\"put\",\"layer\":\"slow\",\"id\":\"" + i + "\",\"lat\":1,\"lon\":2}")
+                .collect(Collectors.joining(",", "POST /v1/batch {\"writes\":[", "]}"));
+
+        assertThat(http("slow", batch)).startsWith("200");
+        HttpResponse<String> refused = https.send(request("slow", put), HttpResponse.BodyHandlers.ofString());
+        assertThat(refused.statusCode()).isEqualTo(429);
+        assertThat(refused.body()).contains("10 writes a second");
+        assertThat(refused.headers().firstValueAsLong("retry-after").orElseThrow())
+                .isBetween(30L, 60L);
+        try (Socket redis = redis("slow")) {
+            assertThat(say(redis, "GEOADD slow 2 1 a")).contains("over their limit");
+        }
+        try (MeanderClient client = connect("slow")) {
+            // A server hears of the gateway's debt with its first report.
+            assertOverLimit(() -> client.write(put("slow", 0)));
+        }
+        assertThat(http("slow", "GET /v1/layers/slow/items/1")).startsWith("200");
+        assertThat(http("write", put)).startsWith("200");
+
+        assertThat(limit("slow", "--writes-per-s=0")).isEqualTo("slow\tno limits\n");
+        assertThat(http("slow", put)).startsWith("200");
+        as("admin", "credentials", "limit", "slow", "--writes-per-s=-1").exits(Exit.INVALID, "0 for none");
+        as("slow", "credentials", "limit", "slow", "--writes-per-s=9").exits(Exit.UNAUTHORIZED, "admin");
+    }
+
+    @Test
+    void limitsOnReadsHoldThroughAGatewayAndInJava() throws Exception {
+        grant("wide", "read");
+        try (MeanderClient admin = connect("admin")) {
+            List<Write> sample = IntStream.range(0, 100)
+                    .mapToObj(i -> Write.put("wide", "" + i, -60, i, new byte[0]))
+                    .toList();
+            for (boolean done = admin.async().layOut(sample, 1_000_000, 0).join(); !done; Thread.sleep(100)) {
+                done = admin.async().isLaidOut().join();
+            }
+            admin.async().endImport().join();
+        }
+        limit("wide", "--max-ranges=1");
+        String world = "GET /v1/near?layer=wide&lat=1&lon=2&radius_m=30000000";
+        assertThat(http("wide", world)).startsWith("413").contains("at most 1 ranges");
+        assertThat(http("wide", world + "&limit=3")).startsWith("200");
+        assertThat(http("read", world)).startsWith("200");
+        as("wide", "near", 1, 2, "30000km", "--layer=wide").exits(Exit.INVALID, "at most 1 ranges");
+
+        assertThat(limit("wide", "--cpu-ms-per-s=1")).contains("cpu_ms_per_s=1,max_ranges=1");
+        String small = "GET /v1/near?layer=wide&lat=50&lon=50&radius_m=1";
+        try (MeanderClient client = connect("wide")) {
+            assertOverLimit(() -> client.search(Search.circle(50, 50, 1).layers("wide")));
+        }
+        String reply = "";
+        for (int i = 0; i < 5000 && !reply.startsWith("429"); i++) {
+            reply = http("wide", small);
+        }
+        assertThat(reply).contains("1 ms a second");
+        assertThat(http("read", small)).startsWith("200");
+    }
+
+    private static String limit(String name, String option) {
+        return as("admin", "credentials", "limit", name, option).ok().out();
+    }
+
+    private static void assertOverLimit(Runnable call) {
+        assertThatThrownBy(() -> IntStream.range(0, 5000).forEach(_ -> call.run()))
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.retryAfter()).as("%s", error).isPositive());
     }
 
     @Test

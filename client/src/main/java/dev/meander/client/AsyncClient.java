@@ -74,13 +74,15 @@ public final class AsyncClient implements AutoCloseable {
     private final ClientOptions options;
     private final ClientLoops loops;
     private final @Nullable RequestSource source;
+    private final String grant;
 
     AsyncClient(ClientOptions options, ClientLoops loops) {
-        this(options, loops, null);
+        this(options, loops, null, "");
     }
 
-    private AsyncClient(ClientOptions options, ClientLoops loops, @Nullable RequestSource source) {
+    private AsyncClient(ClientOptions options, ClientLoops loops, @Nullable RequestSource source, String grant) {
         this.source = source;
+        this.grant = grant;
         this.options = options;
         this.loops = loops;
     }
@@ -105,7 +107,12 @@ public final class AsyncClient implements AutoCloseable {
 
     /** For a gateway: this client, with its writes and drops made for that request. One that is overtaken fails as {@code UNAVAILABLE}. */
     public AsyncClient onBehalfOf(RequestSource request) {
-        return new AsyncClient(options, loops, request);
+        return new AsyncClient(options, loops, request, grant);
+    }
+
+    /** For a gateway: this client, with its reads counted against the share and the limits of that grant. */
+    public AsyncClient forGrant(String name) {
+        return new AsyncClient(options, loops, source, name);
     }
 
     /** How long the stages of its calls have taken, its siblings' included. The histograms go on counting. */
@@ -542,7 +549,8 @@ public final class AsyncClient implements AutoCloseable {
                 .open(
                         latestNanos,
                         future::completeExceptionally,
-                        scope -> start.accept(scope, result -> scope.end(() -> future.complete(result))));
+                        scope -> start.accept(
+                                scope.forGrant(grant), result -> scope.end(() -> future.complete(result))));
         return future;
     }
 
@@ -550,10 +558,10 @@ public final class AsyncClient implements AutoCloseable {
         return pages(loops.forRead(), start);
     }
 
-    private static <T> Pages<T> pages(ClientLoop own, BiConsumer<Scope, PageQueue<T>> start) {
+    private <T> Pages<T> pages(ClientLoop own, BiConsumer<Scope, PageQueue<T>> start) {
         PageQueue<T> pages = new PageQueue<>(own::enter);
         own.open(pages::fail, scope -> {
-            pages.fillFrom(scope);
+            pages.fillFrom(scope.forGrant(grant));
             start.accept(scope, pages);
         });
         return pages;

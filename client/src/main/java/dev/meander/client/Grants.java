@@ -8,6 +8,7 @@ import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.GrantLimits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +17,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Makes and revokes tokens that are good only for some layers. Its calls block, and need admin credentials. */
+/** Makes, limits and revokes tokens that are good only for some layers. Its calls block, and need admin credentials. */
 public final class Grants {
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -101,6 +103,30 @@ public final class Grants {
                             + ". If they are running, they honour the token until they are back in touch");
         }
         return reply.getSilentList();
+    }
+
+    /**
+     * Changes a grant's limits, each of which is for the whole cluster, or 0 for none. Gives them once every server that is up knows them.
+     *
+     * @param change is given the present ones, until it leaves them as they are
+     */
+    public GrantLimits limit(String name, Consumer<GrantLimits.Builder> change) {
+        AccessTable table = read().getTable();
+        while (true) {
+            AccessGrant grant = require(table, name);
+            GrantLimits.Builder limits = grant.getLimits().toBuilder();
+            change.accept(limits);
+            if (limits.build().equals(grant.getLimits())) {
+                awaitServers();
+                return grant.getLimits();
+            }
+            AccessGrant.Builder changed = limits.build().equals(GrantLimits.getDefaultInstance())
+                    ? grant.toBuilder().clearLimits()
+                    : grant.toBuilder().setLimits(limits);
+            AccessTable.Builder next = without(grant, table);
+            table = replace(
+                    table, table.getEndedList().contains(grant) ? next.addEnded(changed) : next.addGrants(changed));
+        }
     }
 
     private static Optional<AccessGrant> find(AccessTable table, String name) {

@@ -1,5 +1,6 @@
 package dev.meander.client;
 
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ public final class MeanderException extends RuntimeException {
 
     private final ErrorCode code;
     private boolean replayed;
+    private Duration retryAfter = Duration.ZERO;
     private transient @Nullable Item item;
 
     public MeanderException(ErrorCode code, String message) {
@@ -20,6 +22,18 @@ public final class MeanderException extends RuntimeException {
     public MeanderException(ErrorCode code, String message, boolean withStack) {
         super(message, null, false, withStack);
         this.code = code;
+    }
+
+    /** For a call whose grant is over its limit. */
+    public static MeanderException overLimit(String message, Duration retryAfter) {
+        MeanderException error = new MeanderException(ErrorCode.OVERLOADED, message, false);
+        error.retryAfter = retryAfter;
+        return error;
+    }
+
+    /** How long a grant that is over its limit must wait. Zero for any other failure. */
+    public Duration retryAfter() {
+        return retryAfter;
     }
 
     public ErrorCode code() {
@@ -47,6 +61,7 @@ public final class MeanderException extends RuntimeException {
     MeanderException copy(Optional<Item> found) {
         MeanderException copy = new MeanderException(code, String.valueOf(getMessage()));
         copy.replayed = replayed;
+        copy.retryAfter = retryAfter;
         copy.item = found.orElse(null);
         return copy;
     }

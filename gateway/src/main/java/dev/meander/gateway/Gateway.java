@@ -160,7 +160,7 @@ public final class Gateway implements AutoCloseable {
             NettyRuntime runtime = startLoop("gateway-" + i);
             AsyncClient client = CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
                     .join();
-            Backend backend = new Backend(client, watcher, config.security(), grants);
+            Backend backend = new Backend(runtime, client, watcher, config.security(), grants);
             Worker worker = CompletableFuture.supplyAsync(() -> new Worker(runtime, backend, limits, metrics), runtime)
                     .join();
             long tickNanos = Pace.TICK.toNanos();

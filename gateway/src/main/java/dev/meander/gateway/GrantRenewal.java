@@ -6,6 +6,7 @@ import dev.meander.client.ClientOptions;
 import dev.meander.net.NettyRuntime;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.wire.AccessGrant;
+import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,11 @@ final class GrantRenewal implements AutoCloseable {
     }
 
     private void renew() {
+        grants.report(loop, (request, then) -> {
+            var _ = client.control(request)
+                    .whenComplete((reply, _) ->
+                            then.accept(reply == null ? AccessReply.getDefaultInstance() : reply.getAccess()));
+        });
         AccessTable before = grants.table();
         var _ = client.renew(grants).whenComplete((_, failure) -> {
             renewed |= failure == null;

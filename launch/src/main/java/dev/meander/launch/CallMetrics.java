@@ -43,8 +43,12 @@ final class CallMetrics {
 
         /** Null for the upkeep of the cluster. */
         static @Nullable Call of(Message request) {
-            return switch (request.getBodyCase()) {
-                case QUERY -> request.getQuery().getLaterPage() ? PAGE : QUERY;
+            return request.getQuery().getLaterPage() ? PAGE : of(request.getBodyCase());
+        }
+
+        static @Nullable Call of(Message.BodyCase request) {
+            return switch (request) {
+                case QUERY -> QUERY;
                 case FETCH -> FETCH;
                 case LOCATE -> LOCATE;
                 case WRITE -> WRITE;
@@ -104,6 +108,14 @@ final class CallMetrics {
                     describe(query, line.add("outcome", "ok").add("caller", link.remoteAddress()));
                     line.add("reply_bytes", rowBytes);
                 });
+            }
+
+            @Override
+            public void refused(Message.BodyCase request, Failure why) {
+                Call call = Call.of(request);
+                if (call != null) {
+                    count(call, why);
+                }
             }
         };
     }

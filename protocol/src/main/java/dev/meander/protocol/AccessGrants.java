@@ -13,6 +13,8 @@ import dev.meander.wire.AccessReply;
 import dev.meander.wire.AccessRequest;
 import dev.meander.wire.AccessTable;
 import dev.meander.wire.ControlRequest;
+import dev.meander.wire.GrantLimits;
+import dev.meander.wire.GrantUse;
 import dev.meander.wire.Message;
 import dev.meander.wire.Server;
 import java.time.Duration;
@@ -20,7 +22,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +49,22 @@ public final class AccessGrants {
     public static final Duration COMPARISON = Duration.ofSeconds(2);
 
     private static final Duration MAX_TERM = Duration.ofDays(3650);
+    private static final long REPORT_NANOS = 200_000_000;
     private static final int MAX_GRANTS = 1000;
     private static final int MAX_TABLE_BYTES = 256 << 10;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
-    private record Copy(AccessTable table, Map<ByteString, Principal> byDigest) {}
+    private record Copy(AccessTable table, Map<ByteString, Principal> byDigest, Map<String, GrantMeter> meters) {}
 
     private volatile @Nullable Copy copy;
 
     /** That of the copy, or without one the latest that is known to exist. For the thread that renews. */
     private long revision;
+
+    /** Names this process in its reports. */
+    private long process;
+
+    private long reportDueNanos;
 
     public void startAt(long savedRevision) {
         revision = savedRevision;
@@ -111,6 +122,11 @@ public final class AccessGrants {
                         .allMatch(layer -> !layer.isEmpty() && layer.size() <= ItemName.MAX_LAYER_BYTES),
                 "a layer's name has from 1 to %s bytes",
                 ItemName.MAX_LAYER_BYTES);
+        GrantLimits limits = grant.getLimits();
+        checkArgument(
+                limits.getCpuMsPerS() >= 0 && limits.getWritesPerS() >= 0 && limits.getMaxRanges() >= 0,
+                "a limit is from 1 to %s, or 0 for none",
+                Integer.MAX_VALUE);
         checkArgument(
                 !grant.getLayersList().contains(LayerNames.RESTORE),
                 "the layer %s is for restores alone",
@@ -187,6 +203,69 @@ public final class AccessGrants {
     public void learn(AccessTable table) {
         revision = table.getRevision();
         copy = new Copy(
-                table, table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)));
+                table,
+                table.getGrantsList().stream().collect(toImmutableMap(AccessGrant::getDigest, Principal::of)),
+                table.getGrantsList().stream()
+                        .filter(AccessGrant::hasLimits)
+                        .collect(toImmutableMap(AccessGrant::getName, this::meterFor)));
+    }
+
+    private GrantMeter meterFor(AccessGrant grant) {
+        GrantMeter old = meterOf(grant.getName());
+        return old != null && old.limits().equals(grant.getLimits())
+                ? old
+                : new GrantMeter(grant.getName(), grant.getLimits());
+    }
+
+    /** Null unless a grant of this name has limits. */
+    public @Nullable GrantMeter meterOf(String name) {
+        Copy now = copy;
+        return now == null ? null : now.meters.get(name);
+    }
+
+    /** What the grants with limits that are in use here have spent since this was last asked. */
+    public List<GrantUse> use(long nowNanos) {
+        Copy now = copy;
+        return now == null
+                ? List.of()
+                : now.meters.values().stream()
+                        .map(meter -> meter.report(nowNanos))
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
+    /** Takes the control range's answer to that. */
+    public void settle(AccessReply reply, long nowNanos) {
+        for (GrantUse share : reply.getSharesList()) {
+            GrantMeter meter = meterOf(share.getName());
+            if (meter != null) {
+                meter.settle(share, nowNanos);
+            }
+        }
+    }
+
+    /**
+     * Reports what the grants with limits have spent in this process, if a report is due. For the loop that renews.
+     *
+     * @param control sends a request to the control range's leader, and gives its answer or an empty one
+     */
+    public void report(Loop loop, BiConsumer<ControlRequest, Consumer<AccessReply>> control) {
+        Copy now = copy;
+        if (now == null || now.meters.isEmpty() || loop.nanos() < reportDueNanos) {
+            return;
+        }
+        List<GrantUse> use = use(loop.nanos());
+        if (use.isEmpty()) {
+            return;
+        }
+        process = process != 0 ? process : loop.random().nextLong();
+        long dueNanos = loop.nanos() + REPORT_NANOS;
+        reportDueNanos = Long.MAX_VALUE;
+        AccessRequest.Builder request =
+                AccessRequest.newBuilder().addAllUse(use).setProcess(process);
+        control.accept(ControlRequest.newBuilder().setAccess(request).build(), reply -> {
+            settle(reply, loop.nanos());
+            reportDueNanos = dueNanos;
+        });
     }
 }

@@ -84,6 +84,14 @@ public interface Link {
             received(link, frame.toMessage());
         }
 
+        /** On an accepted link, in the place of {@link #received}. The message may be parsed later, or never. */
+        default void arrived(Link link, Arrival arrival) {
+            Message message = arrival.parser().get();
+            if (message != null) {
+                received(link, message);
+            }
+        }
+
         /** Called once, also for a link that never opened. */
         default void closed(Link link, String reason) {}
     }

@@ -17,15 +17,19 @@ import dev.meander.server.base.HistoryUse;
 import dev.meander.server.base.MemoryUse;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.cluster.ClusterService;
 import dev.meander.server.cluster.Host;
 import dev.meander.server.cluster.MapService;
 import dev.meander.server.config.NodeConfig;
 import dev.meander.server.config.Setting;
+import dev.meander.server.config.Settings;
 import dev.meander.server.control.ControlState;
 import dev.meander.server.drop.DropService;
 import dev.meander.server.feed.HistoryService;
+import dev.meander.server.gate.Entrance;
+import dev.meander.server.gate.Gate;
 import dev.meander.server.ground.Departures;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.ground.StepService;
@@ -53,6 +57,7 @@ import dev.meander.wire.Warmth;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** One server: its parts, their tick, and which part takes which message. Made and used on its loop, but for searches, which may have threads of their own. */
 public final class Node {
@@ -92,6 +97,9 @@ public final class Node {
     private final CallMonitor callMonitor;
     private final RequestChecks requestChecks;
     private final Queries queries;
+
+    /** The loop's. Each query thread has another. */
+    private final Gate gate;
 
     /** Serves the reads that come to the loop itself. */
     private final QueryService reads;
@@ -147,7 +155,8 @@ public final class Node {
                 (span, meta) -> newState(shared, departures, history, span, meta),
                 stopping::refuse);
         this.queries = new Queries(shared, replicas);
-        this.reads = queries.serviceOn(loop, replicas.loadEstimator::busy);
+        this.gate = newGate(loop);
+        this.reads = queries.serviceOn(loop, gate, replicas.loadEstimator::busy);
         this.scans = new ScanService(shared, replicas);
         StepService steps = new StepService(shared, replicas);
         HomeReads homeReads = new HomeReads(replicas, shared.counters());
@@ -156,7 +165,7 @@ public final class Node {
         this.locator = new LocateService(replicas, reads.queue(), homeReads, writes, shared.clusterTime());
         this.drops = new DropService(shared, replicas, writes::logDone, writes::hasOvertakenChange);
         this.barriers = new BarrierService(shared, replicas, writes::logDone);
-        this.relay = new Relay(shared, network);
+        this.relay = new Relay(shared, network, () -> gate.isShedding(loop.nanos()));
         this.host = new NodeHost(config, shared, replicas, writes, relay, stopping, recovered.lostWrites());
         shared.calls().setVersion(shared.version()::current, host::takeUp);
         this.cluster = new ClusterService(host, network.grants(), this::describeHistory);
@@ -169,7 +178,12 @@ public final class Node {
     public void start() {
         network.listen(
                 config.listen(),
-                services.calls().serve(config.advertise(), withFlatRequests(reads, this::receive), maps::closed),
+                entrance(
+                        loop,
+                        gate,
+                        reads,
+                        this::receive,
+                        requests -> services.calls().serve(config.advertise(), requests, maps::closed)),
                 config.settings().queryThreads(),
                 this::serveReadsOn);
         if (host.cluster() == 0 && config.found()) {
@@ -293,29 +307,42 @@ public final class Node {
     /** The handler runs on that thread. */
     private Link.Handler serveReadsOn(Loop thread) {
         owner.prepareQueryThread(thread);
-        QueryService service = queries.serviceOn(thread, () -> 0);
-        return withFlatRequests(service, (link, message) -> {
-            Caller reply = requestChecks.admit(link, message);
+        Gate own = newGate(thread);
+        QueryService service = queries.serviceOn(thread, own, () -> 0);
+        Entrance.Service reader = (link, message, ticket) -> {
+            Caller reply = requestChecks.admit(link, message, ticket);
             if (reply != null && message.hasScan()) {
                 loop.execute(() -> scans.handle(
                         message.getScan(), reply.arrivedNanos(), page -> thread.execute(() -> reply.accept(page))));
             } else if (reply != null) {
                 service.handle(message, reply);
             }
-        });
+        };
+        return entrance(thread, own, service, reader, UnaryOperator.identity());
     }
 
-    private Link.Handler withFlatRequests(QueryService service, Link.Handler messages) {
-        return new FlatRequests(services, requestChecks, service, callMonitor, messages);
+    private Entrance entrance(
+            Loop thread,
+            Gate own,
+            QueryService service,
+            Entrance.Service messages,
+            UnaryOperator<Link.Handler> around) {
+        FlatRequests flat = new FlatRequests(services, requestChecks, own, service, callMonitor, messages);
+        return new Entrance(thread, own, network.grants(), around, flat, requestChecks::refuse);
     }
 
-    private void receive(Link link, Message sent) {
+    private Gate newGate(Loop thread) {
+        Settings settings = config.settings();
+        return new Gate(thread, services.counters(), settings.heap().queuedRequests() / (1 + settings.queryThreads()));
+    }
+
+    private void receive(Link link, Message sent, Ticket ticket) {
         Message message = Authorization.narrowed(link.principal(), sent);
         requestChecks.setCluster(shownCluster());
         if (shownCluster() == 0 && cluster.hearAsOutsider(link, message)) {
             return;
         }
-        Caller reply = requestChecks.admit(link, message);
+        Caller reply = requestChecks.admit(link, message, ticket);
         if (reply == null) {
             return;
         }

@@ -5,6 +5,7 @@ import static dev.meander.server.base.Counters.Event.CALLS_RELAYED;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class Relay {
     }
 
     private final Services services;
+    private final BooleanSupplier overloaded;
     /** On links of their own, since those that two servers share take a client's request for a reply. */
     private final Calls calls;
     /** By node. */
@@ -45,7 +48,8 @@ final class Relay {
     private long bytes;
     private long closeNanos = Long.MAX_VALUE;
 
-    Relay(Services services, Network network) {
+    Relay(Services services, Network network, BooleanSupplier overloaded) {
+        this.overloaded = overloaded;
         this.services = services;
         this.calls = new Calls(services.loop(), network);
     }
@@ -61,7 +65,8 @@ final class Relay {
             reply.accept(Wire.failed(Failure.Code.INVALID, "not a request to pass on: " + request.getBodyCase()));
             return;
         }
-        if (address == null || bytes > MAX_BYTES) {
+        // The far server is then most likely late too, and not cut off. A call that is passed on costs both.
+        if (address == null || bytes > MAX_BYTES || (fromClient && overloaded.getAsBoolean())) {
             String reason = address == null ? "no address is known" : "too much is being passed on";
             reply.accept(Wire.failed(Failure.Code.NOT_SENT, reason));
             return;
@@ -72,6 +77,13 @@ final class Relay {
         Set<String> granted = reply.link().principal().layers();
         if (body.hasWrite() && granted != null) {
             body.getWriteBuilder().clearGrantLayers().addAllGrantLayers(granted);
+        }
+        if (services.version().current() >= Protocol.SINCE_0_7) {
+            body.setTimeoutMs(reply.ticket().millisLeft(services.loop().nanos()));
+            body.setGrant(
+                    body.hasQuery() || body.hasFetch() || body.hasLocate()
+                            ? reply.ticket().grant()
+                            : "");
         }
         int size = CALL_BYTES + request.getSerializedSize();
         if (size > Link.MAX_MESSAGE_BYTES) {

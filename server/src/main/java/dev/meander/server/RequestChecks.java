@@ -2,7 +2,9 @@ package dev.meander.server;
 
 import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
+import dev.meander.protocol.GrantMeter;
 import dev.meander.protocol.Link;
+import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Principal;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
@@ -10,11 +12,14 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Ticket;
 import dev.meander.wire.Failure;
+import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.Warmth;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that every request passes first. Any thread may ask; only the loop says what has changed. */
@@ -36,29 +41,22 @@ final class RequestChecks {
 
     /** Null if the request goes no further, in which case it has had any reply that it gets. */
     @Nullable
-    Caller admit(Link link, Message request) {
+    Caller admit(Link link, Message request, Ticket ticket) {
         if (closed) {
             return null;
         }
         long own = cluster;
-        long arrivedNanos = services.loop().nanos();
         long readBytes = LargeReads.bytesOf(request);
         boolean fits = largeReads.enter(readBytes);
-        Caller caller = new Caller(
-                link,
-                request.getCall(),
-                own,
-                services.version().current(),
-                warmth,
-                services.clock(),
-                services.calls().causalClock(),
-                arrivedNanos,
-                reply -> {
-                    largeReads.leave(readBytes);
-                    monitor.answered(link, request, reply, arrivedNanos);
-                });
+        Caller caller = caller(link, request.getCall(), own, ticket, reply -> {
+            largeReads.leave(readBytes);
+            monitor.answered(link, request, reply, ticket.arrivedNanos());
+        });
         Principal principal = link.principal();
         Message.Builder refusal = refusal(link, principal, request, own);
+        if (refusal == null && ticket.meter() != null) {
+            refusal = overLimit(ticket.meter(), request);
+        }
         if (refusal == null && !fits) {
             services.counters().count(Counters.Event.QUERIES_OVERLOADED);
             refusal = Wire.failed(
@@ -73,7 +71,7 @@ final class RequestChecks {
     }
 
     /** The start of the reply, if the request passes every check. If not, it is to be given as a message, which gets the words. */
-    FlatReply.@Nullable Header admit(Link link, FlatRequest request, long nowNanos) {
+    FlatReply.@Nullable Header admit(Link link, FlatRequest request, long waitedNanos, long nowNanos) {
         long own = cluster;
         QueryRequest query = request.query();
         boolean passes = !closed
@@ -87,10 +85,56 @@ final class RequestChecks {
                         own,
                         services.version().current(),
                         warmth,
-                        0,
+                        (int) (waitedNanos / 1_000_000),
                         services.clock().at(nowNanos),
                         services.calls().causalClock().mostAt(nowNanos))
                 : null;
+    }
+
+    /** A request that is passed on counts where it is served if it reads, and here if it writes. */
+    private Message.@Nullable Builder overLimit(GrantMeter meter, Message request) {
+        long now = services.loop().nanos();
+        Failure refusal = switch (request.getBodyCase()) {
+            case QUERY, FETCH, LOCATE -> meter.admitRead(now);
+            case WRITE -> meter.admitWrites(request.getWrite().getWritesCount(), now);
+            case INSERT -> meter.admitWrites(countItems(request.getInsert()), now);
+            default -> null;
+        };
+        if (refusal == null) {
+            return null;
+        }
+        services.counters().count(Counters.Event.REQUESTS_OVER_LIMIT);
+        return Message.newBuilder().setFailure(refusal);
+    }
+
+    /** Its grant's rights have been checked, so it is well formed. */
+    private static int countItems(InsertRequest insert) {
+        int count = 0;
+        for (PackedItems item = new PackedItems(insert.getItems()); item.next(); ) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Of a request that has not been parsed. */
+    void refuse(Link link, long call, Message.BodyCase body, Ticket ticket, Failure why) {
+        if (!closed) {
+            caller(link, call, cluster, ticket, _ -> monitor.refused(body, why))
+                    .accept(Message.newBuilder().setFailure(why));
+        }
+    }
+
+    private Caller caller(Link link, long call, long own, Ticket ticket, Consumer<Message> onSent) {
+        return new Caller(
+                link,
+                call,
+                own,
+                services.version().current(),
+                warmth,
+                services.clock(),
+                services.calls().causalClock(),
+                ticket,
+                onSent);
     }
 
     /** The command decides what a recovery deletes, so it must know all that the servers may have saved. */

@@ -13,6 +13,7 @@ import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.ControlRequest;
@@ -119,9 +120,9 @@ class RelayTest implements Loop, Network {
                 Warmth.WARM,
                 services.clock(),
                 services.calls().causalClock(),
-                0,
+                Ticket.of("", null, 0, 0),
                 _ -> {});
-        new Relay(services, this).pass(request.setRelayTo(FAR).build(), caller);
+        new Relay(services, this, () -> false).pass(request.setRelayTo(FAR).build(), caller);
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }

@@ -12,6 +12,7 @@ import dev.meander.server.base.CallMonitor;
 import dev.meander.server.base.ClusterVersion;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
+import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.config.Settings;
 import dev.meander.wire.BarrierRequest;
@@ -57,7 +58,8 @@ class RequestChecksTest implements Loop, Network {
     private boolean admits(int version, RecoveryRequest.Builder request) {
         return requestChecks.admit(
                         new AdminLink(version, new ArrayList<>()),
-                        Message.newBuilder().setRecovery(request).build())
+                        Message.newBuilder().setRecovery(request).build(),
+                        Ticket.of("", null, 0, 0))
                 != null;
     }
 

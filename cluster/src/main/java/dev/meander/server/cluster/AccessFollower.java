@@ -33,6 +33,10 @@ final class AccessFollower {
 
     void tick() {
         host.saveGrantsRevision(grants.revision());
+        grants.report(
+                host.loop(),
+                (request, then) -> route.call(
+                        request, answer -> then.accept(answer.getControlReply().getAccess())));
         if (host.loop().nanos() >= compareNanos) {
             putOffComparing();
             grants.compareWith(gossip.peers(), host.calls(), Timing.SILENCE);

@@ -18,6 +18,7 @@ import dev.meander.wire.ClusterStatus.Problem;
 import dev.meander.wire.Command;
 import dev.meander.wire.ControlReply;
 import dev.meander.wire.Failure;
+import dev.meander.wire.GrantUse;
 import dev.meander.wire.Message;
 import dev.meander.wire.Report;
 import dev.meander.wire.Server;
@@ -36,6 +37,7 @@ final class AccessKeeper {
 
     private final Host host;
     private final Roster roster;
+    private final GrantLedger ledger = new GrantLedger();
 
     /** By node: the id of the table that it enforces. One that has none admits no grant. */
     private final Map<Long, Long> reported = new HashMap<>();
@@ -95,8 +97,21 @@ final class AccessKeeper {
                 leading
                         ? answered(ControlReply.newBuilder().setAccess(table(request)))
                         : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader"));
-        if (request.hasReplacement()) {
+        if (request.getUseCount() > 0) {
+            List<GrantUse> shares = ledger.settle(
+                    host.accessTable(),
+                    request.getProcess(),
+                    request.getUseList(),
+                    host.loop().nanos());
+            reply.accept(answered(
+                    ControlReply.newBuilder().setAccess(AccessReply.newBuilder().addAllShares(shares))));
+        } else if (request.hasReplacement()) {
             try {
+                checkArgument(
+                        host.version().current() >= Protocol.SINCE_0_7
+                                || AccessGrants.all(request.getReplacement()).stream()
+                                        .noneMatch(AccessGrant::hasLimits),
+                        "a grant can have limits only after `meander upgrade`");
                 AccessGrants.check(request.getReplacement());
                 checkArgument(
                         host.version().current() >= Protocol.SINCE_0_7

@@ -7,10 +7,15 @@ import dev.meander.client.MeanderException;
 import dev.meander.geo.Span;
 import dev.meander.net.Security;
 import dev.meander.protocol.AccessGrants;
+import dev.meander.protocol.GrantMeter;
+import dev.meander.protocol.Link;
+import dev.meander.protocol.Loop;
 import dev.meander.protocol.Principal;
 import dev.meander.protocol.StageTimes;
 import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's way to the cluster. Its clients have a node's rights, so it lends them only inside a {@link GuardedClient}. */
 public final class Backend {
+    private final Loop loop;
     private final AsyncClient client;
     private final AsyncClient watcher;
     private final Security security;
     private final AccessGrants grants;
 
     /** @param watcher the one client, on a thread of its own, that runs the watches of all workers */
-    public Backend(AsyncClient client, AsyncClient watcher, Security security, AccessGrants grants) {
+    public Backend(Loop loop, AsyncClient client, AsyncClient watcher, Security security, AccessGrants grants) {
+        this.loop = loop;
         this.client = client;
         this.watcher = watcher;
         this.security = security;
@@ -41,7 +48,21 @@ public final class Backend {
             throw new MeanderException(ErrorCode.UNAVAILABLE, AccessGrants.NOT_LOADED);
         }
         Supplier<Principal> bearer = security.bearerOf(token, grants);
-        return bearer == null ? null : new GuardedClient(client, watcher, bearer, channel);
+        if (bearer == null) {
+            return null;
+        }
+        Principal caller = bearer.get();
+        AsyncClient own = caller.access() == Link.Access.GRANT ? client.forGrant(caller.name()) : client;
+        return new GuardedClient(own, watcher, bearer, count -> admitWrites(caller.name(), count), channel);
+    }
+
+    /** A request to a server has the writes of many callers, so they are counted here. The servers count reads. */
+    private @Nullable MeanderException admitWrites(String grant, int count) {
+        GrantMeter meter = grants.meterOf(grant);
+        Failure refusal = meter == null ? null : meter.admitWrites(count, loop.nanos());
+        return refusal == null
+                ? null
+                : MeanderException.overLimit(refusal.getMessage(), Duration.ofMillis(refusal.getRetryAfterMs()));
     }
 
     public CompletableFuture<Void> ready() {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,19 @@ public final class GuardedClient {
     private final AsyncClient client;
     private final AsyncClient watcher;
     private final Supplier<Principal> bearer;
+
+    /** Counts so many writes against the caller's limit, or refuses them. */
+    private final IntFunction<@Nullable MeanderException> writeLimit;
+
     private final Channel channel;
 
-    GuardedClient(AsyncClient client, AsyncClient watcher, Supplier<Principal> bearer, Channel channel) {
+    GuardedClient(
+            AsyncClient client,
+            AsyncClient watcher,
+            Supplier<Principal> bearer,
+            IntFunction<@Nullable MeanderException> writeLimit,
+            Channel channel) {
+        this.writeLimit = writeLimit;
         this.client = client;
         this.watcher = watcher;
         this.bearer = bearer;
@@ -63,7 +74,7 @@ public final class GuardedClient {
 
     /** For every call that changes items. */
     public GuardedClient onBehalfOf(RequestSource request) {
-        return new GuardedClient(client.onBehalfOf(request), watcher, bearer, channel);
+        return new GuardedClient(client.onBehalfOf(request), watcher, bearer, writeLimit, channel);
     }
 
     public Principal caller() {
@@ -71,13 +82,13 @@ public final class GuardedClient {
     }
 
     public CompletableFuture<Outcome> write(Write write) {
-        return unless(whyNot(write), () -> client.write(write));
+        return unless(whyNot(write), () -> withinLimit(1, () -> client.write(write)));
     }
 
     /** A conflict has the item only for a caller that may read it. */
     public CompletableFuture<Outcome> writeOrRead(Write write) {
         return caller().may(Right.READ, write.layer())
-                ? unless(whyNot(write), () -> client.writeOrRead(write))
+                ? unless(whyNot(write), () -> withinLimit(1, () -> client.writeOrRead(write)))
                 : write(write);
     }
 
@@ -87,7 +98,7 @@ public final class GuardedClient {
         for (int i = 0; reason == null && i < writes.size(); i++) {
             reason = whyNot(writes.get(i));
         }
-        return unless(reason, () -> client.batch(writes));
+        return unless(reason, () -> withinLimit(writes.size(), () -> client.batch(writes)));
     }
 
     public CompletableFuture<Long> dropLayer(String layer) {
@@ -245,6 +256,11 @@ public final class GuardedClient {
 
     private <T> CompletableFuture<T> read(Collection<String> layers, Supplier<CompletableFuture<T>> call) {
         return unless(caller().whyNot(Right.READ, layers), call);
+    }
+
+    private <T> CompletableFuture<T> withinLimit(int writes, Supplier<CompletableFuture<T>> call) {
+        MeanderException refusal = writeLimit.apply(writes);
+        return refusal == null ? call.get() : CompletableFuture.failedFuture(refusal);
     }
 
     private static <T> CompletableFuture<T> unless(@Nullable String reason, Supplier<CompletableFuture<T>> call) {

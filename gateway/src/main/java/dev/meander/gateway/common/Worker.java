@@ -35,7 +35,7 @@ public record Worker(
         BackgroundQueue polygons,
         Semaphore parsing) {
     public Worker(Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
-        this(loop, new Backend(client, client, security, new AccessGrants()), limits, metrics);
+        this(loop, new Backend(loop, client, client, security, new AccessGrants()), limits, metrics);
     }
 
     /** From the loop. */

@@ -33,7 +33,11 @@ final class Refusal extends RuntimeException {
         MeanderException error = Errors.of(thrown);
         Map<String, String> fields = switch (error.code()) {
             case UNAUTHORIZED -> Map.of("www-authenticate", "Bearer");
-            case OVERLOADED, UNAVAILABLE -> Map.of("retry-after", "1");
+            case OVERLOADED, UNAVAILABLE ->
+                Map.of(
+                        "retry-after",
+                        Long.toString(
+                                Math.max(1, Math.ceilDiv(error.retryAfter().toMillis(), 1000))));
             default -> Map.of();
         };
         return new Refusal(statusOf(error.code()), error, fields);

@@ -8,6 +8,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.Countdown;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.WitnessTokens;
+import dev.meander.server.gate.Gate;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.LoadEstimator;
 import dev.meander.server.range.Replicas;
@@ -60,7 +61,7 @@ public final class Queries {
      *
      * @param otherWork the share of that thread's time, 0 to 1, that reads cannot have
      */
-    public QueryService serviceOn(Loop thread, DoubleSupplier otherWork) {
+    public QueryService serviceOn(Loop thread, Gate gate, DoubleSupplier otherWork) {
         if (!thread.equals(services.loop())) {
             replicas.loadEstimator.watchQueryThread(thread);
         }
@@ -68,6 +69,7 @@ public final class Queries {
         logs.add(log);
         ReadQueue queue = new ReadQueue(
                 thread,
+                gate,
                 services.counters(),
                 otherWork,
                 range -> shares.isEmpty() || thread.random().nextDouble() < shares.getOrDefault(range, 1.0));

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -18,6 +19,8 @@ import dev.meander.index.Searcher;
 import dev.meander.protocol.Areas;
 import dev.meander.protocol.BackgroundQueue;
 import dev.meander.protocol.Claim;
+import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.GrantMeter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
@@ -146,6 +149,15 @@ public final class QueryService {
     }
 
     private void submit(QueryRequest request, Area area, boolean newLease, Caller reply) {
+        GrantMeter meter = reply.ticket().meter();
+        int mostRanges = meter == null ? 0 : meter.limits().getMaxRanges();
+        if (mostRanges != 0 && request.getLimit() == 0 && meetsMoreRanges(area, mostRanges)) {
+            reply.accept(Wire.failed(
+                    Failure.Code.TOO_LARGE,
+                    "the credentials \"" + reply.ticket().grant() + "\" may search at most " + mostRanges
+                            + " ranges at once; search a smaller area, or ask for the nearest"));
+            return;
+        }
         boolean forGrant = request.getForGrant() || reply.isGrant();
         Read read = new Holding(
                 reply.arrivedNanos(),
@@ -154,11 +166,35 @@ public final class QueryService {
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
         } else {
-            Key start = request.getSpansCount() > 0
-                    ? Wire.span(request.getSpans(0)).start()
-                    : area instanceof Vicinity near ? new Key(near.circle().cell(), 0) : Key.FIRST;
-            queue.submit(rangeFrom(start), read, reply);
+            queue.submit(laneOf(request, area), read, reply);
         }
+    }
+
+    private long laneOf(QueryRequest request, Area area) {
+        return rangeFrom(
+                request.getSpansCount() > 0
+                        ? Wire.span(request.getSpans(0)).start()
+                        : area instanceof Vicinity near ? new Key(near.circle().cell(), 0) : Key.FIRST);
+    }
+
+    /** The lane at the gate of a small request that has yet to be checked. */
+    public long laneOf(QueryRequest request) {
+        try {
+            return request.hasPolygon() ? 0 : laneOf(request, Areas.read(request));
+        } catch (IllegalArgumentException invalid) {
+            // It is refused at its turn.
+            return 0;
+        }
+    }
+
+    private boolean meetsMoreRanges(Area area, int most) {
+        return area.covering().stream()
+                .flatMap(span -> services.map().routes(span, Ints.saturatedCast(most + 1L)).stream())
+                .map(ClusterMap.Route::id)
+                .distinct()
+                .skip(most)
+                .findAny()
+                .isPresent();
     }
 
     private void fetch(FetchRequest request, boolean newLease, Caller reply) {

@@ -7,8 +7,9 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Counters;
+import dev.meander.server.base.Ticket;
 import dev.meander.server.base.VersionClock;
-import dev.meander.testkit.KnownIssue;
+import dev.meander.server.gate.Gate;
 import dev.meander.wire.Message;
 import dev.meander.wire.Warmth;
 import java.util.ArrayDeque;
@@ -20,8 +21,10 @@ import org.junit.jupiter.api.Test;
 class ReadQueueTest {
     private final Host host = new Host();
     private final VersionClock clock = new VersionClock(host);
-    private final Caller caller = new Caller(host, 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, _ -> {});
-    private final ReadQueue queue = new ReadQueue(host, new Counters(), () -> 0, _ -> true);
+    private final Caller caller =
+            new Caller(host, 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), Ticket.of("", null, 0, 0), _ -> {});
+    private final ReadQueue queue =
+            new ReadQueue(host, new Gate(host, new Counters(), 64 << 20), new Counters(), () -> 0, _ -> true);
     private final List<String> events = new ArrayList<>();
 
     @Test
@@ -85,27 +88,11 @@ class ReadQueueTest {
     }
 
     @Test
-    void aBacklogIsBorneForSomeSecondsWhileTheServerLoadsItsRanges() {
+    void aServerThatLoadsItsRangesRefusesAStandingBacklogLikeAnyOther() {
         queue.warming(host.now);
         submit(19_000);
         host.pass();
-        assertThat(host.refusals).as("of a backlog of 1.9 s").isZero();
-
-        host.now += 1_200_000_000;
-        submit(19_000);
-        host.pass();
-        assertThat(host.refusals).isPositive();
-    }
-
-    @Test
-    void noReadIsRefusedForItsWaitForAsLongAsTheLoadingGoesOn() {
-        submit(1000);
-        queue.submitPage(read("page", 250), caller);
-        host.now += 4_000_000_000L;
-        queue.warming(host.now);
-        assertThat(queue.hasRoomForLargeAnswer(host.now)).isTrue();
-        host.pass();
-        assertThat(host.refusals).isZero();
+        assertThat(host.refusals).as("of a backlog of 1.9 s").isBetween(13_900, 14_000);
     }
 
     @Test
@@ -147,19 +134,26 @@ class ReadQueueTest {
 
     /** A grid's first request waits among the small reads of its range. */
     @Test
-    void norShouldOneCallersGridsDelayAnotherCallerOfTheirRange() {
+    void oneCallersGridsDelayNoOtherCallerOfTheirRange() {
         for (int i = 0; i < 64; i++) {
             queue.submit(1, read("grid", 500), caller);
         }
         queue.submit(
                 1,
                 read("small", 20),
-                new Caller(new Host(), 1, 1, 1, Warmth.WARM, clock, new CausalClock(host), 0, _ -> {}));
+                new Caller(
+                        new Host(),
+                        1,
+                        1,
+                        1,
+                        Warmth.WARM,
+                        clock,
+                        new CausalClock(host),
+                        Ticket.of("", null, 0, 0),
+                        _ -> {}));
         host.pass();
         assertThat(events).contains("small");
-        KnownIssue.shows(
-                "grids before it",
-                () -> assertThat(events.indexOf("small")).as("grids before it").isLessThan(2));
+        assertThat(events.indexOf("small")).as("grids before it").isLessThan(2);
     }
 
     @Test
@@ -180,21 +174,32 @@ class ReadQueueTest {
         queue.submit(
                 1,
                 read("calm", 20),
-                new Caller(new Host(), 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, _ -> {}));
+                new Caller(
+                        new Host(),
+                        2,
+                        1,
+                        1,
+                        Warmth.WARM,
+                        clock,
+                        caller.causalClock(),
+                        Ticket.of("", null, 0, 0),
+                        _ -> {}));
         for (int i = 0; i < 10_000; i++) {
             host.pass();
         }
 
         assertThat(host.refusals).isPositive();
-        KnownIssue.shows(
-                "served", () -> assertThat(events.contains("calm")).as("served").isTrue());
+        assertThat(events).contains("calm");
     }
 
     @Test
     void aCancelledReadIsAnsweredButNotRun() {
         queue.submit(1, read("cancelled", 20), caller);
         queue.submit(
-                2, read("other", 20), new Caller(host, 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), 0, _ -> {}));
+                2,
+                read("other", 20),
+                new Caller(
+                        host, 2, 1, 1, Warmth.WARM, clock, caller.causalClock(), Ticket.of("", null, 0, 0), _ -> {}));
         queue.cancel(host, caller.call());
         host.pass();
         assertThat(events).containsExactly("other");

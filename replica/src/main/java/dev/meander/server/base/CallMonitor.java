@@ -1,6 +1,7 @@
 package dev.meander.server.base;
 
 import dev.meander.protocol.Link;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.QueryRequest;
 
@@ -13,4 +14,7 @@ public interface CallMonitor {
 
     /** In place of that, for a plain search that has had its flat reply, so long after it was read. */
     default void answeredWhole(Link link, QueryRequest query, int rowBytes, long nanos) {}
+
+    /** In place of that, for a request that has not been parsed. */
+    default void refused(Message.BodyCase request, Failure why) {}
 }

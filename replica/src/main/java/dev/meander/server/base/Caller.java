@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 /**
  * Whoever waits for the reply to one request.
  *
- * @param arrivedNanos this server's monotonic clock when the request came
  * @param onSent is given the reply
  */
 public record Caller(
@@ -24,12 +23,12 @@ public record Caller(
         Warmth warmth,
         VersionClock clock,
         CausalClock causalClock,
-        long arrivedNanos,
+        Ticket ticket,
         Consumer<Message> onSent)
         implements Consumer<Message.Builder> {
-    @SuppressWarnings("ReferenceEquality") // the very same connection
-    public boolean is(Link otherLink, long otherCall) {
-        return call == otherCall && link == otherLink;
+    /** This server's monotonic clock when the request came. */
+    public long arrivedNanos() {
+        return ticket.arrivedNanos();
     }
 
     /** Whether it has rights on some layers only. */
@@ -51,6 +50,9 @@ public record Caller(
         reply.setVersion(Math.max(version, reply.getVersion()));
         if (reply.getRelayTo() == 0) {
             reply.setWarmth(warmth);
+        }
+        if (reply.getQueuedMs() == 0) {
+            reply.setQueuedMs((int) (ticket.queuedNanos() / 1_000_000));
         }
         Message message = reply.setCall(call)
                 .setCluster(cluster)

@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 /** How often things have happened on this server, the rare ones above all, and how long its calls' stages took. */
 public final class Counters {
     public enum Event {
+        REQUESTS_QUEUED,
+        REQUESTS_SHED,
+        REQUESTS_PAST_DEADLINE,
+        REQUESTS_OVER_LIMIT,
         QUERIES,
         QUERIES_OVERLOADED,
         QUERIES_WAITED,

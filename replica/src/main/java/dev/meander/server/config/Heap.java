@@ -16,6 +16,11 @@ public record Heap(long bytes) {
         return share(128 << 20, 16);
     }
 
+    /** Clients' requests that wait for their turns. */
+    public long queuedRequests() {
+        return share(128 << 20, 16);
+    }
+
     /** Large reads that have yet to be answered. */
     public long readsInProgress() {
         return share(512 << 20, 8);

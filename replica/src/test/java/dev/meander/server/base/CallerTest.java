@@ -31,7 +31,16 @@ class CallerTest {
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(link, 7, 1, 1, Warmth.WARM, clock, new CausalClock(fake(Loop.class, _ -> 0L)), 0, monitored::add)
+        new Caller(
+                        link,
+                        7,
+                        1,
+                        1,
+                        Warmth.WARM,
+                        clock,
+                        new CausalClock(fake(Loop.class, _ -> 0L)),
+                        Ticket.of("", null, 0, 0),
+                        monitored::add)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 

@@ -3,6 +3,7 @@ package dev.meander.sim.world;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
+import dev.meander.protocol.Arrival;
 import dev.meander.protocol.Flat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Principal;
@@ -227,10 +228,12 @@ final class SimLink implements Link {
             } else {
                 loop.processor.charge(packet.bytes, receivedAt == world.now());
                 receivedAt = world.now();
-                if (packet.flat == null) {
-                    handler.received(this, packet.message);
-                } else {
+                if (packet.flat != null) {
                     handler.receivedFlat(this, packet.flat);
+                } else if (accepted) {
+                    handler.arrived(this, Arrival.of(packet.message, packet.bytes));
+                } else {
+                    handler.received(this, packet.message);
                 }
             }
         }

@@ -2,7 +2,9 @@ package dev.meander.client.internal.call;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
+import java.time.Duration;
 
 /** Makes the exceptions with which calls fail. */
 public final class Errors {
@@ -19,6 +21,9 @@ public final class Errors {
 
     /** For a failure that is known to have changed nothing. */
     public static MeanderException of(Failure failure) {
+        if (failure.getCause().equals(Wire.GRANT_LIMIT)) {
+            return MeanderException.overLimit(failure.getMessage(), Duration.ofMillis(failure.getRetryAfterMs()));
+        }
         ErrorCode code = switch (failure.getCode()) {
             case INVALID -> ErrorCode.INVALID;
             case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;

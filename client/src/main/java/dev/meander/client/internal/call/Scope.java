@@ -8,7 +8,9 @@ import dev.meander.client.RequestSource;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.StageTimes;
+import dev.meander.wire.Message;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +69,7 @@ public final class Scope {
     private final Group group;
     private final Consumer<MeanderException> onFailure;
     private @Nullable RequestSource source;
+    private String grant = "";
     private long heldBytes;
     private long nameBytes;
     private long deadlineNanos;
@@ -93,7 +96,7 @@ public final class Scope {
 
     /** For a part of this call that may fail by itself. It has the time that this has left, and its maker must end it. */
     public Scope part(Consumer<MeanderException> onPartFailure) {
-        return new Scope(cluster, options, group, deadlineNanos, onPartFailure);
+        return new Scope(cluster, options, group, deadlineNanos, onPartFailure).forGrant(grant);
     }
 
     /** Takes one of the client's places for reads, or fails the call. */
@@ -139,6 +142,23 @@ public final class Scope {
     public Scope onBehalfOf(@Nullable RequestSource request) {
         source = request;
         return this;
+    }
+
+    /** A gateway's caller's, or empty. */
+    public Scope forGrant(String name) {
+        grant = name;
+        return this;
+    }
+
+    public boolean isForGrant() {
+        return !grant.isEmpty();
+    }
+
+    /** Tells the server whose read it is. */
+    public void nameGrant(Message.Builder read) {
+        if (!grant.isEmpty() && cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
+            read.setGrant(grant);
+        }
     }
 
     public StageTimes<ClientStage> stages() {

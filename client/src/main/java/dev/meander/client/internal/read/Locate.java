@@ -103,6 +103,7 @@ public final class Locate extends Operation {
         } else if (route != null && peer != null) {
             asked = peer;
             Message.Builder message = request.toBuilder();
+            scope.nameGrant(message);
             if (source != null && peer.clusterVersion >= Protocol.SINCE_0_7) {
                 Drop.Builder drop =
                         message.getDropBuilder().setFence(cluster.peers.pastClock.at(source.fenceNanos(), peer));

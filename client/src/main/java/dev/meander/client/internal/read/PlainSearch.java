@@ -86,7 +86,7 @@ final class PlainSearch implements Calls.FlatReplies {
     private static boolean start(
             Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
         Cluster cluster = scope.cluster;
-        if (!(search.area instanceof Circle circle)) {
+        if (!(search.area instanceof Circle circle) || scope.isForGrant()) {
             return false;
         }
         Route route = cluster.map.route(new Key(circle.cell(), 0));

@@ -576,6 +576,12 @@ public final class HomeState implements RangeState {
         return row.exists() && !isDropped(name, row.version());
     }
 
+    /** Whether the row has the receipt of this very write, so that logging it again would change nothing. */
+    public boolean isRepeat(HomeRow row, long client, long stamp) {
+        Receipt last = row.receiptOf(client, forgotten);
+        return last != null && last.stamp() == stamp;
+    }
+
     private static boolean needsItem(Write write) {
         return write.getIfPresent()
                 || (!write.getWhere().isEmpty() && !write.getPatch().getUpsert())

@@ -117,7 +117,7 @@ final class ItemWrite implements GroundCaller.Sender {
         }
         queued.add(next);
         Pending awaited = pending;
-        if (awaited != null) {
+        if (awaited != null && !isRepeat(next.write(), home.state().table().get(name))) {
             // It needs that change's ground as much as its own.
             home.ground.check(stepKey(), null, verdict -> {
                 if (verdict != null && awaited.equals(pending)) {
@@ -180,7 +180,16 @@ final class ItemWrite implements GroundCaller.Sender {
         }
         inspected = needsInspection(write) && home.state().isItem(name, row) ? row.version() : 0;
         fresh = row.equals(HomeRow.ABSENT);
-        check(row.cell());
+        if (inspected == 0 && isRepeat(write, row)) {
+            log(ByteString.EMPTY);
+        } else {
+            check(row.cell());
+        }
+    }
+
+    /** A repeat gives the ground no work. To refuse it for the ground's load would leave a saved write in doubt. */
+    private boolean isRepeat(Write write, HomeRow known) {
+        return home.state().isRepeat(known, write.getClient(), write.getStamp());
     }
 
     private static boolean needsInspection(Write write) {

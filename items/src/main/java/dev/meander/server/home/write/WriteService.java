@@ -119,7 +119,8 @@ public final class WriteService {
         if (!handBacks.isEmpty()) {
             services.loop()
                     .schedule(
-                            patienceNanos, () -> List.copyOf(handBacks.values()).forEach(Runnable::run));
+                            Math.max(0, patienceNanos - caller.ticket().queuedNanos()),
+                            () -> List.copyOf(handBacks.values()).forEach(Runnable::run));
         }
         room.addRequest(requestBytes);
         outcomes.countDown();
