@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import static dev.meander.sim.world.World.SECONDS;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,8 @@ class SharedRequestScenarioTest {
                                 && message.getStep().getStepsCount() > 0)
                 ? Message.getDefaultInstance()
                 : message);
+        // A home that changed its leader would give its writes the room of two servers.
+        stage.world.runFor(SECONDS);
         SimClient hasty = stage.cluster.addClient(options -> options.withTimeout(Duration.ofMillis(3950)));
 
         List<Outcome> outcomes = new ArrayList<>();
