@@ -1,8 +1,8 @@
 package dev.meander.sim;
 
-import static dev.meander.sim.world.World.SECONDS;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
+import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ErrorCode;
