@@ -21,4 +21,11 @@ A column `ttl_s (hours)` was read as seconds. While mending these we found one m
 
 A column of nothing but `612 345 678` cannot be told from amounts. It becomes numbers, with the note.
 
+**Cost.** A dry run of a million rows with four fields, in seconds of processor time, side by side with 0.6.0 on a crowded machine. The first version judged each earlier reading again for every row.
+
+| Version | Decimal points | Decimal commas |
+|---|---|---|
+| First, against 0.6.0 | 11.6 and 11.8, against 11.1 and 12.6 | 16.2 and 17.8, against 11.6 and 13.8 |
+| Judging again only on new evidence, and no pattern for cells without separators | 10.0 to 12.2, against 11.7 to 12.7 | 12.9 to 14.9, against 15.3 to 17.1 |
+
 **Test.** `TableNumbersTest`.

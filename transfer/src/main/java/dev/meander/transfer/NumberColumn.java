@@ -1,5 +1,7 @@
 package dev.meander.transfer;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Booleans;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -8,6 +10,8 @@ import java.util.regex.Pattern;
  * number with thousands, but not in a column that also has {@code 192.168.1.20}.
  */
 final class NumberColumn {
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final CharMatcher BEGINS_NUMBER = DIGITS.or(CharMatcher.anyOf("+-.,")).precomputed();
     private static final String EXPONENT = "(?:[eE][-+]?\\d++)?";
 
     static final Pattern WITH_COMMA =
@@ -40,7 +44,7 @@ final class NumberColumn {
     }
 
     void learn(String cell) {
-        if (cell.indexOf('.') < 0 && cell.indexOf(',') < 0 && separatorOf(cell).isEmpty()) {
+        if (!hasSeparators(cell)) {
             return;
         }
         boolean withComma = WITH_COMMA.matcher(cell).matches();
@@ -62,9 +66,9 @@ final class NumberColumn {
 
     /** Whether the cell is a text in this column, though with decimal commas it would spell a number. */
     boolean isCode(String cell) {
-        String separator = separatorOf(cell);
+        String separator = ofCodes.isEmpty() ? "" : separatorOf(cell);
         return (!separator.isEmpty() && ofCodes.contains(separator))
-                || (!pointsOfThousands
+                || (cell.contains(".") && !pointsOfThousands
                         && !pointsOfMillions
                         && IP_ADDRESS.matcher(cell).matches());
     }
@@ -75,6 +79,16 @@ final class NumberColumn {
 
     boolean showsDecimalComma() {
         return (decimalComma && !ofCodes.contains(",")) || (pointsOfMillions && !ofCodes.contains("."));
+    }
+
+    /** Whether it begins as a number does, and has more than digits. Most cells need no pattern, then. */
+    static boolean hasSeparators(String cell) {
+        return !cell.isEmpty() && BEGINS_NUMBER.matches(cell.charAt(0)) && !DIGITS.matchesAllOf(cell);
+    }
+
+    /** Changes with all that it has learnt. */
+    int evidence() {
+        return ofCodes.length() + Booleans.countTrue(decimalPoint, decimalComma, pointsOfThousands, pointsOfMillions);
     }
 
     /** Empty unless the cell is groups of digits. Any space counts as a plain one. */

@@ -5,6 +5,7 @@ import static dev.meander.transfer.NumberColumn.WITH_COMMA;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Booleans;
 import dev.meander.protocol.FieldValues;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ final class TableNumbers {
     private boolean commaInPosition;
     private boolean pointInPosition;
     private boolean commaUnused;
+    private int knownAtLastCheck;
 
     /**
      * @param given the mark that the user has named, or empty
@@ -90,7 +92,15 @@ final class TableNumbers {
                         _ -> new Reading(line, cell, Boolean.TRUE.equals(hasDecimalComma(cell)), code));
             }
         }
-        firstReadings.forEach((form, first) -> requireUnchanged(form.column, first, line));
+        // Evidence and readings only ever grow.
+        int known = firstReadings.size() + Booleans.countTrue(commaInPosition, pointInPosition, commaUnused);
+        for (NumberColumn column : used.values()) {
+            known += column.evidence();
+        }
+        if (known != knownAtLastCheck) {
+            knownAtLastCheck = known;
+            firstReadings.forEach((form, first) -> requireUnchanged(form.column, first, line));
+        }
     }
 
     private void requireUnchanged(int column, Reading first, long line) {
@@ -156,7 +166,7 @@ final class TableNumbers {
     }
 
     private static boolean dependsOnMark(String cell) {
-        return EITHER.matcher(cell).matches() || (WITH_COMMA.matcher(cell).matches() && !FieldValues.isNumber(cell));
+        return NumberColumn.hasSeparators(cell) && (EITHER.matcher(cell).matches() || (WITH_COMMA.matcher(cell).matches() && !FieldValues.isNumber(cell)));
     }
 
     /** Whether the cell is a number with a decimal comma, and no number with points. */
