@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  */
 final class NumberColumn {
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
-    private static final CharMatcher BEGINS_NUMBER = DIGITS.or(CharMatcher.anyOf("+-.,")).precomputed();
+    private static final CharMatcher BEGINS_NUMBER =
+            DIGITS.or(CharMatcher.anyOf("+-.,")).precomputed();
     private static final String EXPONENT = "(?:[eE][-+]?\\d++)?";
 
     static final Pattern WITH_COMMA =
@@ -68,7 +69,8 @@ final class NumberColumn {
     boolean isCode(String cell) {
         String separator = ofCodes.isEmpty() ? "" : separatorOf(cell);
         return (!separator.isEmpty() && ofCodes.contains(separator))
-                || (cell.contains(".") && !pointsOfThousands
+                || (cell.contains(".")
+                        && !pointsOfThousands
                         && !pointsOfMillions
                         && IP_ADDRESS.matcher(cell).matches());
     }

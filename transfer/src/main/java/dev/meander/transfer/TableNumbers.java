@@ -166,7 +166,9 @@ final class TableNumbers {
     }
 
     private static boolean dependsOnMark(String cell) {
-        return NumberColumn.hasSeparators(cell) && (EITHER.matcher(cell).matches() || (WITH_COMMA.matcher(cell).matches() && !FieldValues.isNumber(cell)));
+        return NumberColumn.hasSeparators(cell)
+                && (EITHER.matcher(cell).matches()
+                        || (WITH_COMMA.matcher(cell).matches() && !FieldValues.isNumber(cell)));
     }
 
     /** Whether the cell is a number with a decimal comma, and no number with points. */
