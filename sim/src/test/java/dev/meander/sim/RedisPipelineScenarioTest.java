@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import dev.meander.wire.Message;
 
 /** A pipeline's commands run side by side, and its caller cannot tell. */
 class RedisPipelineScenarioTest {
@@ -48,6 +49,16 @@ class RedisPipelineScenarioTest {
                 .toArray(String[]::new));
 
         assertThat(together).isEqualTo(alone).noneMatch(reply -> reply.startsWith("-"));
+    }
+
+    @Test
+    void aWriteDoesNotOvertakeASlowReadOfItsMember() {
+        assertThat(caller.call("GEOADD bikes 2 48 a")).containsExactly(":1");
+        long until = stage.world.now() + 100 * MILLIS;
+        stage.cluster.network.setCensor(
+                message -> message.hasFetch() && stage.world.now() < until ? Message.getDefaultInstance() : message);
+
+        assertThat(caller.callAndPing("GEODIST bikes a a", "ZREM bikes a")).containsExactly("$6", "0.0000", ":1");
     }
 
     @Test

@@ -9,6 +9,8 @@ import tools.jackson.core.io.NumberOutput;
 /** Writes values in RESP2 or RESP3. */
 record ReplyWriter(Bytes out, boolean resp3) {
     private static final int DISTANCE_SCALE = 10_000;
+    private static final Bytes.Label TWO_DIGIT_HEADER = Bytes.Label.of("$00\r\n");
+    private static final Bytes.Label LINE_END = Bytes.Label.of("\r\n");
 
     void status(String text) {
         end(out.add('+').add(text));
@@ -36,8 +38,12 @@ record ReplyWriter(Bytes out, boolean resp3) {
     }
 
     void bulk(byte[] bytes) {
-        header('$', bytes.length);
-        end(out.add(bytes));
+        bulk(bytes, 0, bytes.length);
+    }
+
+    void bulk(byte[] bytes, int at, int length) {
+        header('$', length);
+        end(out.add(bytes, at, length));
     }
 
     /** Text for a person to read. */
@@ -64,23 +70,41 @@ record ReplyWriter(Bytes out, boolean resp3) {
     /** With four decimals, and a string even in RESP3. */
     void distance(double distance) {
         long scaled = (long) Math.rint(distance * DISTANCE_SCALE);
-        int digits = 1;
-        for (long whole = scaled / DISTANCE_SCALE; whole >= 10; whole /= 10) {
-            digits++;
-        }
-        header('$', digits + 5L);
-        out.addLong(scaled / DISTANCE_SCALE).add('.');
-        for (int place = DISTANCE_SCALE / 10; place > 0; place /= 10) {
-            out.add((char) ('0' + scaled / place % 10));
-        }
-        end(out);
+        int start = beginText();
+        // The decimals follow a 1, which keeps their leading zeros and then becomes the point.
+        int point = out.addLong(scaled / DISTANCE_SCALE).size();
+        out.addLong(DISTANCE_SCALE + scaled % DISTANCE_SCALE).room(0)[point] = '.';
+        endText(start);
     }
 
     private void coordinate(double degrees) {
-        decimal(
-                Math.abs(degrees) < 1e-3 || degrees == Math.rint(degrees)
-                        ? BigDecimal.valueOf(degrees).stripTrailingZeros().toPlainString()
-                        : NumberOutput.toString(degrees, true));
+        if (Math.abs(degrees) < 1e-3 || degrees == Math.rint(degrees)) {
+            decimal(BigDecimal.valueOf(degrees).stripTrailingZeros().toPlainString());
+        } else if (resp3) {
+            end(out.add(',').addDouble(degrees));
+        } else {
+            int start = beginText();
+            out.addDouble(degrees);
+            endText(start);
+        }
+    }
+
+    /** Begins a bulk string of under 100 bytes that is written in place. Returns where its text starts. */
+    private int beginText() {
+        return out.add(TWO_DIGIT_HEADER).size();
+    }
+
+    private void endText(int start) {
+        int length = out.size() - start;
+        byte[] bytes = out.room(0);
+        if (length < 10) {
+            System.arraycopy(bytes, start - 2, bytes, start - 3, length + 2);
+            out.setSize(out.size() - 1);
+        } else {
+            bytes[start - 3] = (byte) ('0' + length % 10);
+        }
+        bytes[start - 4] = (byte) ('0' + (length < 10 ? length : length / 10));
+        end(out);
     }
 
     /** A double, which RESP2 has only as a string. */
@@ -97,6 +121,6 @@ record ReplyWriter(Bytes out, boolean resp3) {
     }
 
     private static void end(Bytes line) {
-        line.add('\r').add('\n');
+        line.add(LINE_END);
     }
 }
