@@ -132,6 +132,11 @@ public final class Cursor {
         return Attributes.fields(chunk().bytes, attributesAt, attributesAt + attributeBytes);
     }
 
+    /** For a gateway: the same fields, in the same order, without a map. */
+    public void visitFields(Attributes.Visitor visitor) {
+        Attributes.visit(chunk().bytes, attributesAt, attributesAt + attributeBytes, visitor);
+    }
+
     /** As in {@link Item}. */
     public @Nullable Duration timeLeft() {
         return Attributes.timeLeft(chunk().bytes, attributesAt, attributesAt + attributeBytes, readMillis);

@@ -72,6 +72,29 @@ class FieldsOverHttpTest {
     }
 
     @Test
+    void aSearchShowsEveryKindOfFieldAsAGetDoes() {
+        List<String> bodies = List.of(
+                "'fields':{'a':-7,'b':0.1,'c':70000,'d':9007199254740993,'e':1e300,'f':false,'g':true,'h':'','i':'é\\n'}",
+                "'fields':{'only':1},'ttl_s':600",
+                "'ttl_s':600",
+                "'value':'no fields'");
+        for (int i = 0; i < bodies.size(); i++) {
+            http.send("PUT", Http.item("kinds", "i" + i), "{'lat':7,'lon':7," + bodies.get(i) + "}")
+                    .ok();
+        }
+
+        JsonNode found =
+                http.get("/v1/near?lat=7&lon=7&radius_m=1&layer=kinds").ok().get("items");
+
+        assertThat(found).hasSize(bodies.size()).allSatisfy(item -> {
+            JsonNode got =
+                    http.get(Http.item("kinds", item.get("id").asString())).ok();
+            assertThat(String.valueOf(item.get("fields"))).isEqualTo(String.valueOf(got.get("fields")));
+            assertThat(item.has("ttl_s")).isEqualTo(got.has("ttl_s"));
+        });
+    }
+
+    @Test
     void badInputIsNamed() {
         String path = Http.item("refused", "a");
         http.send("PATCH", path, "{'lat':1}").isInvalid("lon is missing");

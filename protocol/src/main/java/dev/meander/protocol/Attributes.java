@@ -59,7 +59,35 @@ public final class Attributes {
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** Is shown each field's name and then its value. Both names and texts are UTF-8, in an array that is not to be changed. */
+    public interface Visitor {
+        void name(byte[] bytes, int at, int length);
+
+        void text(byte[] bytes, int at, int length);
+
+        /** One whose {@link FieldValues form} is a double. */
+        void number(double number);
+
+        /** A boolean, or a number whose form is a long. */
+        void other(Object value);
+    }
+
     private Attributes() {}
+
+    /** As {@link #fields}, but it makes no object for the usual field. */
+    public static void visit(byte[] bytes, int from, int to, Visitor visitor) {
+        for (int at = afterDeadline(bytes, from, to); at < to; at = next(bytes, at)) {
+            visitor.name(bytes, at + 1, bytes[at]);
+            int tag = tag(bytes, at);
+            if (tag >= TEXT) {
+                visitor.text(bytes, valueAt(bytes, at), tag - TEXT);
+            } else if (tag == SHORT || (tag == DOUBLE && !FieldValues.isLong(number(bytes, at)))) {
+                visitor.number(number(bytes, at));
+            } else {
+                visitor.other(value(bytes, at));
+            }
+        }
+    }
 
     /**
      * Encodes fields whose values are numbers, booleans or strings. A null removes its field in a patch, and is left out

@@ -3,12 +3,12 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import dev.meander.wire.Message;
 
 /** A pipeline's commands run side by side, and its caller cannot tell. */
 class RedisPipelineScenarioTest {

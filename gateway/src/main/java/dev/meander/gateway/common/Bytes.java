@@ -74,12 +74,8 @@ public final class Bytes {
     }
 
     public Bytes add(byte[] bytes) {
-        return add(bytes, 0, bytes.length);
-    }
-
-    public Bytes add(byte[] bytes, int at, int length) {
-        System.arraycopy(bytes, at, room(length), size, length);
-        size += length;
+        System.arraycopy(bytes, 0, room(bytes.length), size, bytes.length);
+        size += bytes.length;
         return this;
     }
 

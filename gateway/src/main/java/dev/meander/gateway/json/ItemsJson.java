@@ -34,6 +34,7 @@ public final class ItemsJson {
 
     private final Style style;
     private final Bytes out;
+    private final RowFields fields = new RowFields();
     /** Each item's text up to its id. Rows come grouped by layer, unless sorted. */
     private byte[] opening = {};
 
@@ -65,7 +66,10 @@ public final class ItemsJson {
         Strings.add(out, item.id());
         position(item.lat(), item.lon());
         content(item.version(), item.value(), 0, item.value().length);
-        attributes(item.fields(), item.timeLeft());
+        if (!item.fields().isEmpty()) {
+            addFields(out.add(FIELDS), item.fields());
+        }
+        timeLeft(item.timeLeft());
         close(item.lat(), item.lon());
     }
 
@@ -90,7 +94,11 @@ public final class ItemsJson {
         if (style.versions || style.values) {
             content(row.version(), bytes, row.valueOffset(), row.valueLength());
         }
-        attributes(row.fields(), row.timeLeft());
+        if (row.fieldBytes() > 0) {
+            row.visitFields(fields);
+            fields.end();
+            timeLeft(row.timeLeft());
+        }
         close(lat, lon);
     }
 
@@ -140,10 +148,7 @@ public final class ItemsJson {
         }
     }
 
-    private void attributes(Map<String, Object> fields, @Nullable Duration timeLeft) {
-        if (!fields.isEmpty()) {
-            addFields(out.add(FIELDS), fields);
-        }
+    private void timeLeft(@Nullable Duration timeLeft) {
         if (timeLeft != null) {
             out.add(TTL).addDouble(timeLeft.toMillis() / 1000.0);
         }
@@ -157,13 +162,54 @@ public final class ItemsJson {
             out.add(':');
             switch (field.getValue()) {
                 case String text -> Strings.add(out, text);
-                case Double number when Attributes.isWhole(number) -> out.addLong(number.longValue());
-                case Double number -> out.addDouble(number);
+                case Double number -> addNumber(out, number);
                 default -> out.add(field.getValue().toString());
             }
             before = ',';
         }
         return out.add('}');
+    }
+
+    private static void addNumber(Bytes out, double number) {
+        if (Attributes.isWhole(number)) {
+            out.addLong((long) number);
+        } else {
+            out.addDouble(number);
+        }
+    }
+
+    /** Writes the fields of one row after another, as {@link #addFields} would. */
+    private final class RowFields implements Attributes.Visitor {
+        private boolean begun;
+
+        @Override
+        public void name(byte[] bytes, int at, int length) {
+            Strings.add(begun ? out.add(',') : out.add(FIELDS).add('{'), bytes, at, length);
+            out.add(':');
+            begun = true;
+        }
+
+        @Override
+        public void text(byte[] bytes, int at, int length) {
+            Strings.add(out, bytes, at, length);
+        }
+
+        @Override
+        public void number(double number) {
+            addNumber(out, number);
+        }
+
+        @Override
+        public void other(Object value) {
+            out.add(value.toString());
+        }
+
+        void end() {
+            if (begun) {
+                out.add('}');
+                begun = false;
+            }
+        }
     }
 
     private void close(double lat, double lon) {

@@ -14,6 +14,7 @@ final class Strings {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH = 0x0101010101010101L;
     private static final long HIGH_BITS = EACH << 7;
+    private static final int BLOCK_BYTES = 4 * Long.BYTES;
     private static final int LONGEST_ESCAPE = 6;
 
     private Strings() {}
@@ -30,7 +31,10 @@ final class Strings {
         int end = start + length;
         boolean validated = false;
         to[size++] = '"';
-        for (int at = start; at < end; ) {
+        int ascii = plainBlocks(from, start, end);
+        System.arraycopy(from, start, to, size, ascii);
+        size += ascii;
+        for (int at = start + ascii; at < end; ) {
             if (at + Long.BYTES <= from.length) {
                 long word = (long) WORD.get(from, at);
                 WORD.set(to, size, word);
@@ -62,6 +66,22 @@ final class Strings {
         to[size++] = '"';
         out.setSize(size);
         return true;
+    }
+
+    /** How many bytes, in whole blocks from the start, are ASCII and need no escape. A block takes one branch. */
+    private static int plainBlocks(byte[] from, int start, int end) {
+        int at = start;
+        for (; end - at >= BLOCK_BYTES; at += BLOCK_BYTES) {
+            long special = 0;
+            for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
+                long word = (long) WORD.get(from, at + i);
+                special |= escapes(word) | (word & HIGH_BITS);
+            }
+            if (special != 0) {
+                break;
+            }
+        }
+        return at - start;
     }
 
     /** Zero if no byte needs an escape. Otherwise the lowest set bit is in the first byte that does. */

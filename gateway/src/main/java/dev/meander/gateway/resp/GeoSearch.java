@@ -42,9 +42,9 @@ final class GeoSearch {
             .thenComparing(Match::id, Arrays::compareUnsigned);
 
     private static final Comparator<Match> NEAREST =
-            Comparator.comparingDouble(Match::meters).thenComparing(TIES);
+            (a, b) -> a.meters != b.meters ? Double.compare(a.meters, b.meters) : TIES.compare(a, b);
     private static final Comparator<Match> FARTHEST =
-            Comparator.comparingDouble(Match::meters).reversed().thenComparing(TIES);
+            (a, b) -> a.meters != b.meters ? Double.compare(b.meters, a.meters) : TIES.compare(a, b);
 
     private final RespConnection connection;
     private final GeoQuery query;

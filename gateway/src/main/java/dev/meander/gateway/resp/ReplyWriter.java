@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.gateway.common.Bytes;
 import java.math.BigDecimal;
-import tools.jackson.core.io.NumberOutput;
 
 /** Writes values in RESP2 or RESP3. */
 record ReplyWriter(Bytes out, boolean resp3) {
@@ -38,12 +37,8 @@ record ReplyWriter(Bytes out, boolean resp3) {
     }
 
     void bulk(byte[] bytes) {
-        bulk(bytes, 0, bytes.length);
-    }
-
-    void bulk(byte[] bytes, int at, int length) {
-        header('$', length);
-        end(out.add(bytes, at, length));
+        header('$', bytes.length);
+        end(out.add(bytes));
     }
 
     /** Text for a person to read. */

@@ -8,6 +8,7 @@ import dev.meander.client.Item;
 import dev.meander.gateway.common.Bytes;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -60,6 +61,17 @@ class ItemsJsonTest {
             assertThat(new String(out.take(), UTF_8)).isEqualTo('"' + new String(row, 2, length, UTF_8) + '"');
         }
         assertThat(Strings.add(new Bytes(), row, 2, 19)).as("half a character").isFalse();
+    }
+
+    @Test
+    void aCharacterIsEscapedWhereverItIsInALongText() {
+        for (int at = 0; at < 100; at++) {
+            for (String special : List.of("\"", "\\", "\u001f", "é")) {
+                String text = "x".repeat(at) + special + "y".repeat(100 - at);
+                Item item = new Item("l", "a", 0, 0, text.getBytes(UTF_8), 1);
+                assertThat(parse(ItemsJson.item(item, PLAIN))).containsEntry("value", text);
+            }
+        }
     }
 
     private static String text(SplittableRandom random) {
