@@ -66,6 +66,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 |---|---|
 | [Slow ground](slow-ground.md) | A slow range costs only its own writers: without a majority it is sent 79 requests, not 1,117. [Admission](admission.md) replaced its rules for refusing. |
 | [Write windows](write-windows.md) | A window for each link, and resends earned by saves: refusals fell tenfold on real processes, but no more was saved. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced the rule for resends. |
+| [The gate](gate.md) | Peers first, and one fair queue for clients' requests, which are refused unparsed. Limits for a grant share one balance. |
 | [Admission](admission.md) | One rule replaces three: each finished write earns target / wait. Simulated p99 at three times capacity is 1.2 s, not 2.3. Credits from the receiver were built, and did worse. |
 | [A client under overload](client-overload.md) | Start a bounded number of reads a pass: 57,400 done a second, not 34,900. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced its separate ones, and [read overload](read-overload.md) lowered the bound. |
 | [Reads at three times capacity](read-overload.md) | A thread keeps at most 1,024 reads at the servers, which refuse after 50 ms. Eight runs of nine keep 90% of capacity; cold clients can still refuse calls. |

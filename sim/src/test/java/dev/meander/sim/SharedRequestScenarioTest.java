@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import dev.meander.sim.cluster.Machine;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -41,6 +42,24 @@ class SharedRequestScenarioTest {
                         .filter(outcome -> !outcome.saved() && outcome.error().code() == ErrorCode.OUTCOME_UNKNOWN)
                         .count())
                 .isBetween(1L, 3 * 1024L);
+    }
+
+    @Test
+    void aSavedWriteWhoseReplyWasLostIsConfirmedThoughItsGroundTakesNoMore() {
+        Stage stage = new Stage(1, 6, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        DropScenarios.withoutPlanner(stage);
+        stage.placeHomes(machines.subList(0, 3));
+        stage.place(Key.FIRST, machines.subList(3, 6));
+        stage.cluster.network.setCensor(message -> message.hasWriteReply() ? Message.getDefaultInstance() : message);
+        List<Outcome> outcomes = new ArrayList<>();
+        stage.client.write(List.of(Edit.put(bike(0), stage.town.place())), outcomes::addAll);
+        stage.world.runFor(SECONDS / 2);
+
+        stage.cluster.network.setCensor(message -> message.hasStep() ? Message.getDefaultInstance() : message);
+        stage.cluster.await("the outcome", 15, () -> !outcomes.isEmpty());
+
+        assertThat(outcomes).allMatch(Outcome::saved);
     }
 
     private static List<Outcome> batchWithStuckGround(int writes, IntPredicate isFar) {

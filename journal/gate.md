@@ -1,0 +1,59 @@
+# One gate for clients' work
+
+## The problem
+
+In 0.6.0, goodput fell to between three quarters and nothing past capacity, and calls went on failing long after a pause or a restart. Counting messages in a collapse showed why. Batches between servers fell from 9,200 a second to 490,
+while clients sent 27,000 queries and writes and relayed 9,000 more. The loop served clients and peers alike, so repeated calls crowded out replication, and without replication no call succeeds.
+
+The server had four gaps:
+
+- A request's wait in its socket was not counted, and only reads had a queue. Every write was parsed and checked before any rule could refuse it.
+- No request said when its client would give up.
+- A server that was loading refused nothing below 20,000 waiting reads.
+- Turns went by range alone. Whoever sent most got most.
+
+The client's half of the cure is its window.
+
+## What others do
+
+| System | Its rule | What we took |
+|---|---|---|
+| Breakwater | The server gives credits by its queueing delay, and drops what waits too long all the same | Delay as the one signal, and dropping as the backstop. Not the credits: a client of 0.6.0 would ignore them, and each of 400 servers would have to track thousands of idle clients. A reply carries its wait instead (`queued_ms`). |
+| CockroachDB | Work waits in a queue that the database controls, and not in the scheduler's. Tenants share it by what they have used, and liveness goes first. | Nearly all of that. Not its newest-first order, since one client's writes must keep theirs. |
+
+We could find only summaries of DAGOR and of FoundationDB's ratekeeper, and took nothing from them. A central rate like the latter's would put the control range on the path of an overload.
+
+## The design
+
+The package `gate` has the rules. These were the choices:
+
+| Choice | Why |
+|---|---|
+| A gate for each thread | A shared one would cost a search two contended writes. Only the limits of a grant are shared. |
+| A relative timeout, counted from when the frame is read | It compares no clocks. It misses the time in the socket, but the gate reads sockets eagerly, so that is about one pass. After a pause of the process, the rule for a standing backlog takes the stale requests within half a second. |
+| A request is served as it is read while the pass is young | A calm server pays one task a pass, and no queue. |
+| Unparsed requests are one more lane of their grant | A read's range is known only after parsing. With a uniform overload that lane backs up, so refusals come before parsing. With a crowd it does not, and only the crowd's lane loses. |
+| A pass begins writes for 2 ms at most | Beginning a write is about a tenth of its cost, and the rest comes back as peers' work, which cannot be refused. So this bounds a pass at about 20 ms, with no controller. |
+| Refusals use none of the slice, and nothing is refused before a slice has passed it over | By reasoning: on a machine whose passes take over 50 ms, everything would otherwise be too old at its first turn. `EntranceTest` has the case. |
+
+## Limits for a grant
+
+They are for the whole cluster, though calls fall on servers and gateways in any proportion.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Each process allows the limit over their number | A grant that works in one city, or through one gateway, would get a sliver. |
+| Each allows the whole limit | It bounds nothing among 400 servers. |
+| **One balance at the control range's leader, and a share of it for each process, by what it has been spending** | Kept. Overdrafts become debt, so errors in the shares cancel. In `GrantLedgerTest`, a flood through 1, 3 or 40 processes gets the limit within a tenth. |
+
+A gateway's request to a server holds the writes of many callers, so it counts writes itself. It names the grant in each read, and the servers count those.
+
+**A bug on the way.** A gateway named the grant only to servers whose replies had shown the new version. So its first read of each server escaped the limits. It now goes by the version that came with its map.
+
+## What it has not replaced
+
+We meant to delete `Admission` too, and let one self-clocked window bound each queue of writes. On paper it fails the existing scenarios, so it was not built. Such a window allows a least number of writes, and as many as finished in the last
+half second. The least must be about 700 for disks that take 250 ms a sync (`MassExpiryScenarioTest`), and under 400 to keep an overloaded range's writes within 2 s (`GoodputScenarioTest`). Telling slowness from queueing needs the receiver's word, and
+[credits from the receiver lost](admission.md#credits-from-the-receiver-lost) before. The gate sees only its own thread, so a slow range or disk still needs a rule of its own.
+
+One refusal did go. A write that is in doubt is sent again, and its home refused that repeat if the ground was behind, though it needs only its receipt. In `StormScenarioTest`, 305 saved writes ended in doubt that way, and now none does.
