@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.sim.cluster.Machine;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -11,6 +10,7 @@ import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.wire.Message;
