@@ -62,11 +62,13 @@
                     <filter>
                       <artifact>*:*</artifact>
                       <includes>
-                        <include>com/**/*.class</include>
-                        <include>io/**/*.class</include>
+                        <include>**/*.class</include>
                         <include>dev/**</include>
                         <include>META-INF/native/*</include>
                       </includes>
+                      <excludes>
+                        <exclude>**/module-info.class</exclude>
+                      </excludes>
                     </filter>
                   </filters>
                   <relocations>
