@@ -74,13 +74,16 @@ public final class Grants {
     public AccessGrant renew(String name, @Nullable Duration term) {
         AccessTable table = read().getTable();
         AccessGrant old = require(table, name);
-        AccessGrant renewed = validFor(old.toBuilder(), term == null ? Duration.ofSeconds(old.getTermS()) : term)
-                .build();
-        while (!withTokenOf(old, table).orElseThrow(() -> notFound(name)).equals(renewed)) {
-            table = replace(table, without(old, table).addGrants(renewed));
+        AccessGrant times = validFor(AccessGrant.newBuilder(), term == null ? Duration.ofSeconds(old.getTermS()) : term).build();
+        while (true) {
+            AccessGrant current = withTokenOf(old, table).orElseThrow(() -> notFound(name));
+            AccessGrant renewed = current.toBuilder().setTermS(times.getTermS()).setEndsS(times.getEndsS()).build();
+            if (renewed.equals(current)) {
+                awaitServers();
+                return renewed;
+            }
+            table = replace(table, without(current, table).addGrants(renewed));
         }
-        awaitServers();
-        return renewed;
     }
 
     /**
