@@ -74,10 +74,14 @@ public final class Grants {
     public AccessGrant renew(String name, @Nullable Duration term) {
         AccessTable table = read().getTable();
         AccessGrant old = require(table, name);
-        AccessGrant times = validFor(AccessGrant.newBuilder(), term == null ? Duration.ofSeconds(old.getTermS()) : term).build();
+        AccessGrant times = validFor(AccessGrant.newBuilder(), term == null ? Duration.ofSeconds(old.getTermS()) : term)
+                .build();
         while (true) {
             AccessGrant current = withTokenOf(old, table).orElseThrow(() -> notFound(name));
-            AccessGrant renewed = current.toBuilder().setTermS(times.getTermS()).setEndsS(times.getEndsS()).build();
+            AccessGrant renewed = current.toBuilder()
+                    .setTermS(times.getTermS())
+                    .setEndsS(times.getEndsS())
+                    .build();
             if (renewed.equals(current)) {
                 awaitServers();
                 return renewed;
