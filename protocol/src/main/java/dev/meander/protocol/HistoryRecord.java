@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.meander.geo.Key;
 import dev.meander.geo.Position;
 import dev.meander.geo.Span;
-import dev.meander.wire.Change;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -76,14 +75,14 @@ public final class HistoryRecord {
     }
 
     /** For the row that the step takes from this cell. Its value is left out. */
-    public static HistoryRecord removal(long time, long cell, ItemName name, byte[] row, Change step) {
+    public static HistoryRecord removal(long time, long cell, ItemName name, byte[] row, ChangeRecord step) {
         return of(
-                !step.getDeleted() ? Kind.DEPART : step.getExpired() ? Kind.EXPIRE : Kind.DELETE,
+                !step.isDeletion() ? Kind.DEPART : step.isExpiry() ? Kind.EXPIRE : Kind.DELETE,
                 time,
-                step.getVersion(),
+                step.version(),
                 name.groundKey(cell),
-                Double.doubleToRawLongBits(step.getLat()),
-                Double.doubleToRawLongBits(step.getLon()),
+                Double.doubleToRawLongBits(step.lat()),
+                Double.doubleToRawLongBits(step.lon()),
                 name.bytes(),
                 withoutValue(row));
     }

@@ -22,9 +22,14 @@ public final class ItemName implements Comparable<ItemName> {
 
     /** Keeps the array, and trusts it to be well formed. */
     public ItemName(byte[] bytes) {
-        this.bytes = bytes;
         // Part of the storage format: Fingerprint64 is fixed for ever.
-        this.hash = Hashing.farmHashFingerprint64().hashBytes(bytes).asLong() >>> 1;
+        this(bytes, Hashing.farmHashFingerprint64().hashBytes(bytes).asLong() >>> 1);
+    }
+
+    /** Also trusts the hash. */
+    ItemName(byte[] bytes, long hash) {
+        this.bytes = bytes;
+        this.hash = hash;
     }
 
     /** Trusts the bytes to be well formed. */

@@ -51,7 +51,15 @@ public final class PackedItems {
     public static Change change(ByteString items, int count, long version) {
         PackedItems first = new PackedItems(items);
         first.next();
-        return first.arrival(version).setItems(items).setItemCount(count).build();
+        return Change.newBuilder()
+                .setName(first.name())
+                .setVersion(version)
+                .setArrive(true)
+                .setFresh(true)
+                .setCell(first.cell())
+                .setItems(items)
+                .setItemCount(count)
+                .build();
     }
 
     /** With a change for each item in the place of every packed one. */
@@ -60,16 +68,8 @@ public final class PackedItems {
         for (Change change : changes) {
             if (change.getItemCount() == 0) {
                 unpacked.add(change);
-                continue;
-            }
-            long version = change.getVersion();
-            for (PackedItems item = new PackedItems(change.getItems()); item.next(); ) {
-                unpacked.add(item.arrival(version++)
-                        .setLat(item.lat())
-                        .setLon(item.lon())
-                        .setAttributes(item.attributes())
-                        .setValue(item.items.substring(item.valueAt, item.end))
-                        .build());
+            } else {
+                ChangeRecords.unpack(List.of(ChangeRecord.of(change))).forEach(item -> unpacked.add(item.toWire()));
             }
         }
         return unpacked;
@@ -130,12 +130,15 @@ public final class PackedItems {
         return items.substring(attributesAt, valueAt);
     }
 
-    private Change.Builder arrival(long version) {
-        return Change.newBuilder()
-                .setName(name())
-                .setVersion(version)
-                .setArrive(true)
-                .setFresh(true)
-                .setCell(cell());
+    ChangeRecord arrival(long version) {
+        return ChangeRecord.of(
+                        ChangeRecord.ARRIVES | ChangeRecord.FRESH,
+                        ItemName.of(name()),
+                        lat(),
+                        lon(),
+                        version,
+                        items.substring(valueAt, end),
+                        attributes())
+                .with(cell(), 0, 0);
     }
 }

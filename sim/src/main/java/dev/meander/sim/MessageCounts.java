@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.sim.cluster.SimCluster;
 import dev.meander.sim.world.Computer;
 import dev.meander.wire.Message;
@@ -47,7 +48,7 @@ final class MessageCounts {
         if (batch.getHello() || batch.hasTestimony()) {
             return "testimony";
         }
-        if (message.hasStep() && message.getStep().getStepsCount() == 0) {
+        if (message.hasStep() && ChangeRecords.isEmpty(message.getStep())) {
             return message.getStep().getRange() == 0 ? "link_ping" : "probe";
         }
         Enum<?> body = message.hasControl() ? message.getControl().getBodyCase() : message.getBodyCase();

@@ -14,6 +14,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Pages;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
 import dev.meander.server.recovery.coordinator.RecoveryException;
@@ -322,7 +323,7 @@ class BarrierScenarioTest {
     @Test
     void itWaitsForAWriteThatTheGroundHasYetToTake() {
         arrange();
-        lose(message -> message.getStep().getStepsCount() > 0);
+        lose(message -> !ChangeRecords.isEmpty(message.getStep()));
         stage.client.write(List.of(Edit.put(bike(0), SYDNEY)), _ -> {});
         stage.world.runFor(SECONDS);
         stage.world.after(3 * SECONDS, () -> lose(_ -> false));

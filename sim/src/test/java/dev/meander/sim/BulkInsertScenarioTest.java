@@ -13,6 +13,7 @@ import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.NameSlices;
 import dev.meander.protocol.Wire;
@@ -227,7 +228,7 @@ class BulkInsertScenarioTest {
     @Test
     void anInsertWhoseGroundIsAwayIsFinishedAfterItsHomeHasRestarted() {
         Stage stage = new Stage(1, 9, Map.of());
-        stage.cluster.network.setCensor(message -> message.getStep().getStepsCount() > 0
+        stage.cluster.network.setCensor(message -> !ChangeRecords.isEmpty(message.getStep())
                 ? message.toBuilder().setCall(0).clearStep().build()
                 : message);
         load(stage, 20);

@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.server.range.LoadEstimator;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
@@ -49,7 +50,7 @@ class CombinedStepsScenarioTest {
             Computer leader = leader().computer;
             Set<Computer> senders = new LinkedHashSet<>();
             Runnable stop = stage.cluster.network.tap((from, to, message) -> {
-                if (to == leader && message.getStep().getStepsCount() > 0) {
+                if (to == leader && !ChangeRecords.isEmpty(message.getStep())) {
                     senders.add(from);
                 }
             });

@@ -11,6 +11,7 @@ import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.KeptRows;
@@ -165,7 +166,7 @@ class DropScenarioTest extends DropScenarios {
     void aDropWaitsForAWriteThatIsOnItsWayToTheGround() {
         Stage stage = withGroundApart();
         stage.cluster.network.setCensor(
-                message -> message.getControl().hasOrders() || message.getStep().getStepsCount() > 0
+                message -> message.getControl().hasOrders() || !ChangeRecords.isEmpty(message.getStep())
                         ? Message.getDefaultInstance()
                         : message);
         IntStream.range(0, BIKES).forEach(i -> {

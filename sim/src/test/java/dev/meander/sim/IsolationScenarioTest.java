@@ -10,6 +10,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Change;
 import dev.meander.sim.check.Details;
@@ -126,7 +127,7 @@ class IsolationScenarioTest {
         Runnable untap = stage.cluster.network.tap((from, to, message) -> {
             if (message.hasStep() && troubled.stream().anyMatch(machine -> machine.computer == to)) {
                 requests++;
-                steps += message.getStep().getStepsCount();
+                steps += ChangeRecords.of(message.getStep()).size();
             }
         });
         for (int turn = 0; turn < TURNS; turn++) {

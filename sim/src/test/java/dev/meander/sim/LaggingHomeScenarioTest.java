@@ -13,6 +13,7 @@ import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -128,7 +129,7 @@ class LaggingHomeScenarioTest {
         stage.lead(Key.FIRST, doomed.getFirst());
         stage.world.runFor(40 * SECONDS);
         boolean[] committed = {false};
-        lost = message -> committed[0] |= message.getStep().getStepsCount() > 0;
+        lost = message -> committed[0] |= !ChangeRecords.isEmpty(message.getStep());
         CompletableFuture<?> put = stage.client.client.write(put(1, "saved").ttl(Duration.ofMinutes(10)));
         stage.world.runUntil(() -> committed[0], SECONDS);
         survivor.stop(false);

@@ -14,6 +14,7 @@ import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -184,7 +185,7 @@ class NarrowRecoveryScenarioTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void aHomeThatIsHeldOnlyForAMomentFinishesItsPendingChanges(long seed) {
         arrange(seed, Stage.key(bike(0), PARIS));
-        lost = message -> message.getStep().getStepsCount() > 0;
+        lost = message -> !ChangeRecords.isEmpty(message.getStep());
         IntStream.range(0, IN_PARIS).forEach(number -> {
             var _ = stage.client.client.write(put(number, PARIS, "pending"));
         });
@@ -208,7 +209,7 @@ class NarrowRecoveryScenarioTest {
         stage.world.runFor(3 * SECONDS);
         write(put(0, PARIS, "again"));
         stage.world.runFor(2 * SECONDS);
-        lost = message -> message.getStep().getStepsCount() > 0;
+        lost = message -> !ChangeRecords.isEmpty(message.getStep());
         CompletableFuture<Outcome> patch =
                 patient.client.write(Write.patch("bikes", "b0").value("patched".getBytes(UTF_8)));
         loseTheOthers();

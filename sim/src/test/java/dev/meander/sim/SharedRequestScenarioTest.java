@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Outcome;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
@@ -71,8 +72,7 @@ class SharedRequestScenarioTest {
         stage.place(Stage.key(bike(0), far), stage.cluster.machines.subList(3, 6));
         long stuck = stage.cluster.rangeOf(Stage.key(bike(0), far)).getId();
         stage.cluster.network.setCensor(message -> message.getControl().hasOrders()
-                        || (message.getStep().getRange() == stuck
-                                && message.getStep().getStepsCount() > 0)
+                        || (message.getStep().getRange() == stuck && !ChangeRecords.isEmpty(message.getStep()))
                 ? Message.getDefaultInstance()
                 : message);
         // A home that changed its leader would give its writes the room of two servers.

@@ -11,6 +11,7 @@ import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
 import dev.meander.server.recovery.coordinator.Findings;
@@ -182,7 +183,8 @@ class SoundCopyScenarioTest {
         Span block = Span.of(Stage.key(bike(0), ROME));
         List<Message> departures = new ArrayList<>();
         stage.cluster.network.setCensor(message -> {
-            if (message.getStep().getStepsList().stream().allMatch(step -> step.getArrive() || step.hasPatch())) {
+            if (ChangeRecords.toWire(message.getStep()).stream()
+                    .allMatch(step -> step.getArrive() || step.hasPatch())) {
                 return message;
             }
             if (damaged.drive.image.rows(block).isEmpty()) {

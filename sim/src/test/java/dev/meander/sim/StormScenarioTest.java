@@ -11,6 +11,7 @@ import dev.meander.client.ErrorCode;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Machine;
@@ -56,7 +57,7 @@ class StormScenarioTest {
         machines.subList(3, 6).forEach(machine -> machine.computer.processor.setPrices(100 * MICROS, BYTE_NANOS));
         stage.cluster.network.tap((from, to, message) -> {
             sent += message.getWrite().getWritesCount();
-            steps += message.getStep().getStepsCount();
+            steps += ChangeRecords.of(message.getStep()).size();
         });
         long elections = stage.cluster.total("elections_won");
 

@@ -16,6 +16,7 @@ import dev.meander.client.Watch;
 import dev.meander.client.WatchEvent;
 import dev.meander.client.WatchPage;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -116,7 +117,7 @@ class WatchScenarioTest {
             stage.world.runFor(i * 7L * MILLIS);
             // For a while, no move ends.
             stage.cluster.network.setCensor(
-                    message -> message.getStep().getStepsList().stream().allMatch(step -> step.getArrive())
+                    message -> ChangeRecords.toWire(message.getStep()).stream().allMatch(step -> step.getArrive())
                             ? message
                             : Message.getDefaultInstance());
             stage.world.after(200 * MILLIS, () -> stage.cluster.network.setCensor(message -> message));

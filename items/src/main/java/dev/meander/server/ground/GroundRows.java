@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
@@ -71,27 +72,15 @@ public final class GroundRows {
         return Attributes.deadline(row, Rows.attributesAt(row), row.length);
     }
 
-    /** The step that puts the whole of this row, as the patch leaves it. */
-    static Change patched(byte[] row, Change patch) {
-        Change.Builder whole = patch.toBuilder()
-                .clearPatch()
-                .clearBase()
-                .setAttributes(UnsafeByteOperations.unsafeWrap(merged(row, patch)));
-        if (patch.getPatch().getKeepPosition()) {
-            whole.setLat(Rows.lat(row, 0)).setLon(Rows.lon(row, 0));
-        }
-        return (patch.getPatch().getKeepValue() ? whole.setValue(value(row)) : whole).build();
-    }
-
     /** Answers a step that is a check. */
-    static StepReply.Result verdict(byte @Nullable [] row, Change check) {
-        if (row == null || Rows.version(row, 0) != check.getVersion()) {
+    static StepReply.Result verdict(byte @Nullable [] row, ChangeRecord check) {
+        if (row == null || Rows.version(row, 0) != check.version()) {
             return StepReply.Result.SUPERSEDED;
         }
-        if (!Filter.of(check.getCheck()).matches(row, Rows.attributesAt(row), row.length)) {
+        if (!Filter.of(check.conditions()).matches(row, Rows.attributesAt(row), row.length)) {
             return StepReply.Result.UNMET;
         }
-        return Attributes.countFields(merged(row, check)) > Attributes.MAX_FIELDS
+        return Attributes.countFields(check.attributesOver(row)) > Attributes.MAX_FIELDS
                 ? StepReply.Result.TOO_MANY_FIELDS
                 : StepReply.Result.DONE;
     }
@@ -100,10 +89,6 @@ public final class GroundRows {
         return Change.newBuilder()
                 .setAttributes(UnsafeByteOperations.unsafeWrap(attributes(row)))
                 .build();
-    }
-
-    private static byte[] merged(byte[] row, Change patch) {
-        return Attributes.merge(attributes(row), patch.getAttributes().toByteArray());
     }
 
     private static ByteString value(byte[] row) {

@@ -4,13 +4,15 @@ import static dev.meander.server.base.Counters.Event.NOTES_FORGOTTEN;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.index.Ground;
 import dev.meander.index.GroundIndex;
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
-import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
@@ -225,12 +227,10 @@ public final class GroundState implements RangeState {
         if (row != null && Rows.version(row, 0) < version) {
             double lat = Rows.lat(row, 0);
             double lon = Rows.lon(row, 0);
-            Change.Builder stay = Change.newBuilder()
-                    .setOrigin(cell)
-                    .setCell(cell)
-                    .setLat(lat)
-                    .setLon(lon);
-            notes.add(++lastNote, name, stay.setVersion(version).build(), lat, lon, false);
+            ChangeRecord stay = ChangeRecord.of(
+                            ChangeRecord.HAS_ORIGIN, name, lat, lon, version, ByteString.EMPTY, ByteString.EMPTY)
+                    .with(cell, cell, 0);
+            notes.add(++lastNote, name, stay, lat, lon, false);
             notesAtStart = notes.areAtStart();
         }
     }
@@ -246,7 +246,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean needsRows(Command command) {
-        for (Change step : command.getSteps().getStepsList()) {
+        for (ChangeRecord step : ChangeRecords.of(command.getSteps())) {
             if (!isNewItem(step)) {
                 return true;
             }
@@ -261,15 +261,15 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean prepare(Command command, Reads reads) {
-        List<Change> steps = command.getSteps().getStepsList();
-        blind = reads.isImporting() && command.hasSteps() && steps.stream().allMatch(Change::getFresh);
+        List<ChangeRecord> steps = ChangeRecords.of(command.getSteps());
+        blind = reads.isImporting() && command.hasSteps() && steps.stream().allMatch(ChangeRecord::isFresh);
         // Only the stragglers of an import need their pages. If their whole entry did, so would the next one, and all
         // after.
-        List<Change> reading = !blind
-                ? PackedItems.unpack(steps)
+        List<ChangeRecord> reading = !blind
+                ? ChangeRecords.unpack(steps)
                 : importsWithoutReading(command)
                         ? List.of()
-                        : PackedItems.unpack(steps).stream()
+                        : ChangeRecords.unpack(steps).stream()
                                 .filter(step -> !isNewItem(step) || pageReads.isClaimed(step))
                                 .toList();
         if ((blind && reading.isEmpty()) || command.hasRestore()) {
@@ -309,29 +309,27 @@ public final class GroundState implements RangeState {
     /** A patch that leads out of the range is answered with the whole item. */
     @Override
     public boolean mayHaveLargeResult(Command command) {
-        for (Change step : command.getSteps().getStepsList()) {
-            if (step.hasPatch()
-                    && step.hasOrigin()
-                    && !span.contains(ItemName.of(step.getName()).groundKey(step.getCell()))) {
+        for (ChangeRecord step : ChangeRecords.of(command.getSteps())) {
+            if (step.isPatch() && step.hasOrigin() && !span.contains(new Key(step.cell(), step.hash()))) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean isNewItem(Change step) {
-        return newItems.admits(step) && step.getVersion() > floor;
+    private boolean isNewItem(ChangeRecord step) {
+        return newItems.admits(step) && step.version() > floor;
     }
 
     /** Those of the range's keys that the step may read or write. */
-    private void addKeys(Change step, List<Key> keys) {
-        ItemName name = ItemName.of(step.getName());
-        Key to = name.groundKey(step.getCell());
-        Key from = name.groundKey(step.getOrigin());
-        if ((step.getArrive() || step.hasPatch()) && span.contains(to)) {
+    private void addKeys(ChangeRecord step, List<Key> keys) {
+        ItemName name = step.name();
+        Key to = name.groundKey(step.cell());
+        Key from = name.groundKey(step.origin());
+        if ((step.arrives() || step.isPatch()) && span.contains(to)) {
             keys.add(to);
         }
-        if ((step.hasOrigin() || !step.getArrive()) && span.contains(from)) {
+        if ((step.hasOrigin() || !step.arrives()) && span.contains(from)) {
             keys.add(from);
         }
     }
@@ -400,33 +398,34 @@ public final class GroundState implements RangeState {
         StepReply.Builder reply = StepReply.newBuilder();
         forwardBytes = 0;
         keeping = command.getSteps().getKeepDeparted();
-        List<Change> steps = PackedItems.unpack(command.getSteps().getStepsList());
+        List<ChangeRecord> logged = ChangeRecords.of(command.getSteps());
+        List<ChangeRecord> steps = ChangeRecords.unpack(logged);
         for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
             take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
         }
 
-        PackedSteps.sumUp(command.getSteps().getStepsList(), reply);
+        PackedSteps.sumUp(logged, reply);
         return reply.setFloor(floor);
     }
 
-    private void take(List<Change> steps, Changes changes, StepReply.Builder reply) {
+    private void take(List<ChangeRecord> steps, Changes changes, StepReply.Builder reply) {
         ItemName[] names = new ItemName[steps.size()];
         long[] cells = new long[names.length];
         for (int i = 0; i < names.length; i++) {
-            Change step = steps.get(i);
-            names[i] = ItemName.of(step.getName());
-            cells[i] = StepService.cellOf(step);
+            ChangeRecord step = steps.get(i);
+            names[i] = step.name();
+            cells[i] = step.firstCell();
         }
         if (blind) {
-            newItems.prefetch(names, steps);
+            newItems.prefetch(steps);
         } else if (names.length > 2 && pages.isWhole()) {
             index().prefetch(cells, names);
         }
         for (int i = 0; i < names.length; i++) {
-            Change step = steps.get(i);
+            ChangeRecord step = steps.get(i);
             if (blind) {
                 reply.addResults(importStep(names[i], step, changes));
-            } else if (step.hasPatch() || step.hasCheck()) {
+            } else if (step.isPatch() || step.isCheck()) {
                 reply.addResults(stepFromRow(names[i], step, changes, reply));
             } else {
                 reply.addResults(step(names[i], step, changes));
@@ -435,40 +434,38 @@ public final class GroundState implements RangeState {
     }
 
     /** Takes the step of a new item. Its key may be absent only if the {@link NewItemFilter} allows it. */
-    private Result importStep(ItemName name, Change step, Changes changes) {
-        Key key = name.groundKey(step.getCell());
+    private Result importStep(ItemName name, ChangeRecord step, Changes changes) {
+        Key key = name.groundKey(step.cell());
         if (!span.contains(key)) {
             return Result.NOT_HERE;
         }
         boolean newItem = isNewItem(step);
-        boolean first = newItem && newItems.take(name, step);
+        boolean first = newItem && newItems.take(step);
         if (!newItem || pages.has(key)) {
             Result arrival = arrive(name, step, changes);
             return arrival == Result.ARRIVED ? Result.DONE : arrival;
         }
-        byte[] row = GroundRows.of(name, step);
-        changes.putRow(key, name.bytes(), row);
+        store(step, changes);
         pages.changedAbsent(changes.number());
         if (first) {
-            history.arrived(name, step, row);
+            history.arrived(name, step);
             items++;
-            bytes += row.length - Rows.HEADER_BYTES;
+            bytes += step.end() - step.rowAt() - Rows.HEADER_BYTES;
         }
         return Result.DONE;
     }
 
-    private Result step(ItemName name, Change step, Changes changes) {
+    private Result step(ItemName name, ChangeRecord step, Changes changes) {
         newItems.saw(step);
-        if (step.getArrive()) {
-            Result arrival =
-                    span.contains(name.groundKey(step.getCell())) ? arrive(name, step, changes) : Result.NOT_HERE;
+        if (step.arrives()) {
+            Result arrival = span.contains(name.groundKey(step.cell())) ? arrive(name, step, changes) : Result.NOT_HERE;
             if (arrival != Result.ARRIVED) {
                 return arrival;
             }
         }
         if (step.hasOrigin()) {
-            if (!span.contains(name.groundKey(step.getOrigin()))) {
-                return step.getArrive() ? Result.ARRIVED : Result.NOT_HERE;
+            if (!span.contains(name.groundKey(step.origin()))) {
+                return step.arrives() ? Result.ARRIVED : Result.NOT_HERE;
             }
             depart(name, step, changes);
         }
@@ -476,29 +473,29 @@ public final class GroundState implements RangeState {
     }
 
     /** Takes a step that needs the item as it was before: a check, or a patch. */
-    private Result stepFromRow(ItemName name, Change step, Changes changes, StepReply.Builder reply) {
-        long from = StepService.cellOf(step);
+    private Result stepFromRow(ItemName name, ChangeRecord step, Changes changes, StepReply.Builder reply) {
+        long from = step.firstCell();
         if (!span.contains(name.groundKey(from))) {
             return Result.NOT_HERE;
         }
         byte[] row = pages.indexAt(from, name).get(from, name);
-        if (step.hasCheck()) {
+        if (step.isCheck()) {
             Result verdict = GroundRows.verdict(row, step);
-            return row != null && verdict == Result.DONE && step.getShowAttributes()
+            return row != null && verdict == Result.DONE && step.showsAttributes()
                     ? forward(GroundRows.onlyAttributes(row), reply)
                     : verdict;
         }
-        boolean endsHere = span.contains(name.groundKey(step.getCell()));
-        if (row != null && Rows.version(row, 0) < step.getVersion()) {
-            Change whole = GroundRows.patched(row, step);
-            return endsHere ? step(name, whole, changes) : forward(whole, reply);
+        boolean endsHere = span.contains(name.groundKey(step.cell()));
+        if (row != null && Rows.version(row, 0) < step.version()) {
+            ChangeRecord whole = step.appliedTo(row);
+            return endsHere ? step(name, whole, changes) : forward(whole.toWire(), reply);
         }
         // The patch has been taken before, but perhaps under a newer version. Only its destination can tell.
         if (!endsHere) {
-            return forward(step.toBuilder().clearOrigin().build(), reply);
+            return forward(step.toWire().toBuilder().clearOrigin().build(), reply);
         }
-        GroundIndex destination = pages.indexAt(step.getCell(), name);
-        return destination.version(step.getCell(), name) == step.getVersion() ? Result.DONE : Result.SUPERSEDED;
+        GroundIndex destination = pages.indexAt(step.cell(), name);
+        return destination.version(step.cell(), name) == step.version() ? Result.DONE : Result.SUPERSEDED;
     }
 
     private Result forward(Change step, StepReply.Builder reply) {
@@ -510,51 +507,59 @@ public final class GroundState implements RangeState {
         return Result.FORWARD;
     }
 
-    private Result arrive(ItemName name, Change step, Changes changes) {
-        long cell = step.getCell();
+    private Result arrive(ItemName name, ChangeRecord step, Changes changes) {
+        long cell = step.cell();
         long held = pages.indexAt(cell, name).version(cell, name);
-        if (held == 0 && notes.newest(cell, name, step.getVersion()) != null) {
+        if (held == 0 && notes.newest(cell, name, step.version()) != null) {
             return Result.SUPERSEDED;
         }
-        if (held >= step.getVersion()) {
-            return held == step.getVersion() ? Result.ARRIVED : Result.SUPERSEDED;
+        if (held >= step.version()) {
+            return held == step.version() ? Result.ARRIVED : Result.SUPERSEDED;
         }
-        if (step.getVersion() <= floor) {
+        if (step.version() <= floor) {
             return Result.BELOW_FLOOR;
         }
-        byte[] row = GroundRows.of(name, step);
-        history.arrived(name, step, row);
+        history.arrived(name, step);
         if (held != 0 && history.records(name)) {
             history.removed(
                     name, step, cell, requireNonNull(pages.indexAt(cell, name).get(cell, name)));
         }
-        pages.put(cell, name, row, changes.number());
-        changes.putRow(name.groundKey(cell), name.bytes(), row);
+        pages.put(cell, name, step.row(), changes.number());
+        store(step, changes);
         return Result.ARRIVED;
     }
 
+    private static void store(ChangeRecord step, Changes changes) {
+        changes.putRow(
+                new Key(step.cell(), step.hash()),
+                step.name().bytes(),
+                step.array(),
+                step.rowAt(),
+                step.end() - step.rowAt());
+    }
+
     /** An empty key needs no note: this step has been taken before. */
-    private void depart(ItemName name, Change step, Changes changes) {
-        long cell = step.getOrigin();
+    private void depart(ItemName name, ChangeRecord step, Changes changes) {
+        long cell = step.origin();
         byte[] row = pages.remove(cell, name, changes.number());
         if (row == null) {
             return;
         }
-        if (Rows.version(row, 0) >= step.getVersion()) {
+        if (Rows.version(row, 0) >= step.version()) {
             // So rare that putting it back is cheaper than always looking first.
             pages.put(cell, name, row, changes.number());
             return;
         }
-        boolean keep = keeping && !step.getArrive() && !step.getDeleted();
+        boolean keep = keeping && !step.arrives() && !step.isDeletion();
         if (keeping) {
             KeptRows.deleteLast(cell, name, row, notes, changes);
         }
         if (keep) {
-            changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.getVersion()), row);
+            changes.putRow(name.groundKey(cell), KeptRows.rowName(name, step.version()), row);
             keptBytes += row.length;
         }
         notes.add(++lastNote, name, step, Rows.lat(row, 0), Rows.lon(row, 0), keep);
-        departures.add(cell, name, row, step.getVersion());
+        departures.add(cell, name, row, step.version());
         history.removed(name, step, cell, row);
         notesAtStart = notes.areAtStart();
         changes.deleteRow(name.groundKey(cell), name.bytes());

@@ -1,8 +1,7 @@
 package dev.meander.server.ground;
 
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Fingerprints;
-import dev.meander.protocol.ItemName;
-import dev.meander.wire.Change;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,38 +30,38 @@ final class NewItemFilter {
     }
 
     /** For a step that is taken in the usual way. It ends an import, so the memory of that one's steps is freed. */
-    void saw(Change step) {
+    void saw(ChangeRecord step) {
         if (taken != null) {
             shrink();
         }
-        newestSeen = Math.max(newestSeen, step.getVersion());
+        newestSeen = Math.max(newestSeen, step.version());
     }
 
-    boolean admits(Change step) {
-        return step.getFresh() && step.getVersion() > newestSeen;
+    boolean admits(ChangeRecord step) {
+        return step.isFresh() && step.version() > newestSeen;
     }
 
     /** Has the cache misses of taking these overlap. */
-    void prefetch(ItemName[] names, List<Change> steps) {
+    void prefetch(List<ChangeRecord> steps) {
         if (taken != null) {
-            for (int i = 0; i < names.length; i++) {
-                taken.prefetch(fingerprint(names[i], steps.get(i)));
+            for (ChangeRecord step : steps) {
+                taken.prefetch(fingerprint(step));
             }
         }
     }
 
     /** For a step that it admits. False if it has been taken before. */
-    boolean take(ItemName name, Change step) {
+    boolean take(ChangeRecord step) {
         if (taken == null) {
             taken = new Fingerprints(0);
         }
-        newestTaken = Math.max(newestTaken, step.getVersion());
-        return taken.add(fingerprint(name, step));
+        newestTaken = Math.max(newestTaken, step.version());
+        return taken.add(fingerprint(step));
     }
 
     /** Names with one hash have one home, which gives out no version twice. The square defeats chosen hashes. */
-    private static long fingerprint(ItemName name, Change step) {
-        return name.hash() + step.getVersion() * step.getVersion();
+    private static long fingerprint(ChangeRecord step) {
+        return step.hash() + step.version() * step.version();
     }
 
     /** Frees its memory. A copy of a step that it has taken will then need the rows. */

@@ -74,7 +74,7 @@ final class NoteIndex {
         return at;
     }
 
-    private static long hash(long cell, long nameHash) {
+    static long hash(long cell, long nameHash) {
         return (cell * SPREAD + nameHash) * SPREAD;
     }
 }

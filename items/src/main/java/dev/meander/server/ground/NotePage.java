@@ -3,8 +3,8 @@ package dev.meander.server.ground;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
-import dev.meander.wire.Change;
 import dev.meander.wire.Note;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -85,20 +85,20 @@ final class NotePage {
         return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ((1 << NAME_BITS) - 1));
     }
 
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+    void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
         reserve(name.bytes().length + FIELD_BYTES)
                 .put(name.bytes())
                 .putLong(number)
-                .putLong(step.getVersion())
-                .putLong(step.getOrigin())
+                .putLong(step.version())
+                .putLong(step.origin())
                 .putLong(name.hash())
-                .putLong(step.getDeleted() ? DELETED : step.getCell())
+                .putLong(step.isDeletion() ? DELETED : step.cell())
                 .putDouble(fromLat)
                 .putDouble(fromLon)
-                .putDouble(step.getLat())
-                .putDouble(step.getLon())
+                .putDouble(step.lat())
+                .putDouble(step.lon())
                 .putChar((char) (name.bytes().length | (keepsRow ? 1 << NAME_BITS : 0)));
-        highestVersion = Math.max(highestVersion, step.getVersion());
+        highestVersion = Math.max(highestVersion, step.version());
         layerBits |= layerBit(end());
     }
 

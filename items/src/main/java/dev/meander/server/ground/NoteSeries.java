@@ -3,9 +3,9 @@ package dev.meander.server.ground;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
-import dev.meander.wire.Change;
 import dev.meander.wire.Note;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class NoteSeries {
     private static final int FIRST_ROOM_BYTES = 256;
-    private static final int BUCKET_BITS = 6;
+    private static final int BUCKET_BITS = 8;
 
     /** Searching more than this for one key costs more than indexing each note. */
     private static final int UNINDEXED_PAGES = 8;
+
+    /** Indexing some pages costs about as much as searching them so many times. */
+    private static final int SEARCHES_PER_INDEX = 16;
 
     record Position(NotePage page, int end) {
         long number() {
@@ -45,15 +48,18 @@ final class NoteSeries {
     private long highestVersion;
 
     /**
-     * No note from a cell has a higher version than the cell's bucket. Steps come a little out of order, so without
+     * No note from a key has a higher version than the key's bucket. Steps come a little out of order, so without
      * this nearly every arrival would search the last page.
      */
     private final long[] highestByBucket = new long[1 << BUCKET_BITS];
 
-    /** The same for the notes that were loaded or copied, whatever their cells. */
+    /** The same for the notes that were loaded or copied, whatever their keys. */
     private long unsortedVersion;
 
-    /** From a late step until notes are next forgotten. */
+    /** Each late step adds one, up to a limit, and each new page takes one away. */
+    private int lateSteps;
+
+    /** From when late steps are many until they have ended, or notes are forgotten. */
     private @Nullable NoteIndex index;
 
     NoteSeries(Key key) {
@@ -64,7 +70,7 @@ final class NoteSeries {
     void load(byte[] row) {
         NotePage page = new NotePage(key, row);
         pages.add(page);
-        grew(row.length);
+        grew(page, row.length);
         unsortedVersion = highestVersion;
     }
 
@@ -79,7 +85,8 @@ final class NoteSeries {
     /** The newest note at this key, if its version is at least the given one. */
     @Nullable
     Note newest(long cell, ItemName name, long version) {
-        if (Math.max(unsortedVersion, highestByBucket[bucket(cell)]) < version || indexRulesOut(cell, name, version)) {
+        if (Math.max(unsortedVersion, highestByBucket[bucket(cell, name)]) < version
+                || indexRulesOut(cell, name, version)) {
             return null;
         }
         for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
@@ -95,7 +102,11 @@ final class NoteSeries {
 
     private boolean indexRulesOut(long cell, ItemName name, long version) {
         int older = pages.size() - 1 - UNINDEXED_PAGES;
-        if (index == null && older >= 0 && pages.get(older).highestSoFar >= version) {
+        if (older < 0 || pages.get(older).highestSoFar < version) {
+            return false;
+        }
+        lateSteps = Math.min(lateSteps + 1, 2 * SEARCHES_PER_INDEX);
+        if (index == null && lateSteps >= SEARCHES_PER_INDEX) {
             index = new NoteIndex(pages);
         }
         return index != null && !index.mayHave(cell, name.hash(), version);
@@ -111,13 +122,13 @@ final class NoteSeries {
     }
 
     /** Its number must be the highest yet. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+    void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
         NotePage page = lastPage(number);
         int before = page.end();
         page.add(number, name, step, fromLat, fromLon, keepsRow);
-        grew(page.end() - before);
-        int bucket = bucket(step.getOrigin());
-        highestByBucket[bucket] = Math.max(highestByBucket[bucket], step.getVersion());
+        grew(page, page.end() - before);
+        int bucket = bucket(step.origin(), name);
+        highestByBucket[bucket] = Math.max(highestByBucket[bucket], step.version());
     }
 
     /** Newest first, and only those whose {@link NotePage#layerBit} is among these. */
@@ -213,21 +224,22 @@ final class NoteSeries {
 
     /** Its number must be at least the highest yet. */
     void copy(Position note) {
-        lastPage(note.number()).add(note.page, note.end);
-        grew(note.end - note.page.previous(note.end));
+        NotePage page = lastPage(note.number());
+        page.add(note.page, note.end);
+        grew(page, note.end - note.page.previous(note.end));
         unsortedVersion = highestVersion;
     }
 
-    private static int bucket(long cell) {
-        return (int) ((cell * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BUCKET_BITS));
+    private static int bucket(long cell, ItemName name) {
+        return (int) (NoteIndex.hash(cell, name.hash()) >>> (Long.SIZE - BUCKET_BITS));
     }
 
-    private void grew(int added) {
+    private void grew(NotePage last, int added) {
         bytes += added;
-        highestVersion = Math.max(highestVersion, pages.getLast().highestVersion);
-        pages.getLast().highestSoFar = highestVersion;
+        highestVersion = Math.max(highestVersion, last.highestVersion);
+        last.highestSoFar = highestVersion;
         if (index != null) {
-            index.add(pages.getLast(), pages.getLast().end());
+            index.add(last, last.end());
         }
     }
 
@@ -237,6 +249,8 @@ final class NoteSeries {
         if (last == null || (last.end() >= NotePage.FULL_BYTES && last.number(last.end()) != number)) {
             last = newPage(number);
             pages.add(last);
+            lateSteps = Math.max(0, lateSteps - 1);
+            index = lateSteps == 0 ? null : index;
         }
         return last;
     }

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterators;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.NoteSeries.Position;
 import dev.meander.storage.Changes;
-import dev.meander.wire.Change;
 import dev.meander.wire.Note;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,7 +83,7 @@ final class Notes {
     }
 
     /** Its number must be the highest yet. */
-    void add(long number, ItemName name, Change step, double fromLat, double fromLon, boolean keepsRow) {
+    void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
         series.getFirst().add(number, name, step, fromLat, fromLon, keepsRow);
     }
 

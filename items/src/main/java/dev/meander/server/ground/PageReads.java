@@ -4,10 +4,10 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.index.GroundIndex;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.server.base.Countdown;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.state.RangeState;
-import dev.meander.wire.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,11 @@ final class PageReads {
     }
 
     /** Whether the step's key is being read. */
-    boolean isClaimed(Change step) {
+    boolean isClaimed(ChangeRecord step) {
         if (claims.isEmpty()) {
             return false;
         }
-        Key key = StepService.keyOf(step);
+        Key key = step.key();
         Map.Entry<Key, Claim> below = claims.floorEntry(key);
         return below != null && below.getValue().keys.contains(key);
     }

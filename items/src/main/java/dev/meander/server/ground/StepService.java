@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
@@ -17,7 +19,6 @@ import dev.meander.server.range.core.Replica;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
-import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
@@ -28,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,10 +91,10 @@ public final class StepService {
                 .build();
     }
 
-    public void handle(StepRequest request, Consumer<Message.Builder> reply) {
+    public void handle(StepCall call) {
+        StepRequest request = call.request();
         long range = request.getRange();
-        StepCall call = new StepCall(request, reply);
-        if (request.getStepsCount() == 0) {
+        if (call.steps().isEmpty()) {
             take(range, List.of(call), services.loop().nanos());
             return;
         }
@@ -105,13 +105,13 @@ public final class StepService {
                     Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
             return;
         }
-        services.clusterTime().saw(request);
+        services.clusterTime().saw(request, call.steps());
         Gathering gathering = byRange.get(range);
         if (gathering == null || gathering.bytes >= FULL_BYTES) {
             gathering = gather(range);
         }
         gathering.calls.add(call);
-        gathering.bytes += request.getSerializedSize();
+        gathering.bytes += call.bytes();
     }
 
     private Gathering gather(long range) {
@@ -179,21 +179,24 @@ public final class StepService {
     }
 
     private void log(Replica replica, Leadership leader, List<StepCall> calls, long waitEndNanos) {
-        StepRequest.Builder all = StepRequest.newBuilder();
+        List<ChangeRecord> steps = new ArrayList<>();
         for (StepCall call : calls) {
-            all.addAllSteps(call.request().getStepsList());
             leader.addHearsay(call.request().getDisksList());
-            for (Change step : call.request().getStepsList()) {
-                if (!step.getBackground()) {
-                    leader.recordWrite(keyOf(step));
+            for (ChangeRecord step : call.steps()) {
+                steps.add(step);
+                if (!step.isBackground()) {
+                    leader.recordWrite(step.key());
                 }
             }
         }
-        if (all.getStepsCount() == 0) {
+        if (steps.isEmpty()) {
             answer(replica, calls, StepReply.newBuilder());
             return;
         }
-        all.setKeepDeparted(true);
+        StepRequest.Builder all = ChangeRecords.put(
+                StepRequest.newBuilder().setKeepDeparted(true),
+                steps,
+                services.version().current());
         Entry entry = new Entry(replica, calls, waitEndNanos);
         if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
             entry.lost();
@@ -208,15 +211,16 @@ public final class StepService {
         all.setAllWritable(allWritableNanos != 0)
                 .setNotesFull(replicas.postRestartRetention.chargedBytes(replica.changingState()) > mostNoteBytes);
         all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
-        StepCall.answer(calls, all.build(), (request, reply) -> addHints(request, replica, reply));
+        StepCall.answer(calls, all.build(), (call, reply) -> addHints(call, replica, reply));
     }
 
     /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */
-    private void addHints(StepRequest request, Replica replica, StepReply.Builder reply) {
+    private void addHints(StepCall call, Replica replica, StepReply.Builder reply) {
+        StepRequest request = call.request();
         if (request.getGeneration() != replica.descriptor().getGeneration()) {
             Set<RangeHint> hints = new LinkedHashSet<>(Set.of(replica.hint()));
             addRoute(Wire.key(request.getKey()), hints);
-            request.getStepsList().forEach(step -> addRoute(keyOf(step), hints));
+            call.steps().forEach(step -> addRoute(step.key(), hints));
             reply.addAllHints(hints);
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
 import dev.meander.server.range.state.RangeState;
@@ -97,7 +98,14 @@ class GroundLimitsTest {
         for (long number = 1, bytes = 0; bytes < MANY_NOTE_BYTES; ) {
             NotePage page = new NotePage(Span.GROUND.start(), number, new byte[NotePage.ROOM_BYTES]);
             while (page.end() < NotePage.FULL_BYTES) {
-                page.add(number++, BIKE, Change.getDefaultInstance(), 0, 0, false);
+                page.add(
+                        number++,
+                        BIKE,
+                        ChangeRecord.of(
+                                Change.newBuilder().setName(BIKE.toWire()).build()),
+                        0,
+                        0,
+                        false);
             }
             byte[] name = ByteBuffer.allocate(9).putLong(1, page.firstNumber).array();
             loader.row(page.key, name, Arrays.copyOf(page.array(), page.end()));

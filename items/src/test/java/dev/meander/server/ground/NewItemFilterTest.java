@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.base.Counters;
@@ -68,12 +69,12 @@ class NewItemFilterTest {
         NewItemFilter filter = new NewItemFilter();
         filter.reset(0);
         Change imported = arrival(9, true).getSteps().getSteps(0);
-        assertThat(filter.take(BIKE, imported)).isTrue();
+        assertThat(filter.take(ChangeRecord.of(imported))).isTrue();
 
-        filter.saw(arrival(5, false).getSteps().getSteps(0));
+        filter.saw(ChangeRecord.of(arrival(5, false).getSteps().getSteps(0)));
 
         assertThat(filter.memoryBytes()).isZero();
-        assertThat(filter.admits(imported)).isFalse();
+        assertThat(filter.admits(ChangeRecord.of(imported))).isFalse();
     }
 
     @Test

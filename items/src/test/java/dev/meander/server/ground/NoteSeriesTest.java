@@ -3,6 +3,7 @@ package dev.meander.server.ground;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
@@ -36,7 +37,11 @@ class NoteSeriesTest {
             series.add(
                     number,
                     name,
-                    Change.newBuilder().setOrigin(cell).setVersion(version).build(),
+                    ChangeRecord.of(Change.newBuilder()
+                            .setName(name.toWire())
+                            .setOrigin(cell)
+                            .setVersion(version)
+                            .build()),
                     0,
                     0,
                     false);

@@ -1,6 +1,7 @@
 package dev.meander.server.recovery;
 
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.PackedItems;
 import dev.meander.server.range.state.Commands;
 import dev.meander.wire.Change;
@@ -63,9 +64,12 @@ final class Tail {
                 absorbed.add(right);
                 commands.add(command);
             } else if (command.hasSteps()) {
-                List<Change> steps = PackedItems.unpack(command.getSteps().getStepsList());
+                List<Change> steps = PackedItems.unpack(ChangeRecords.toWire(command.getSteps()));
                 commands.add(command.toBuilder()
-                        .setSteps(command.getSteps().toBuilder().clearSteps().addAllSteps(steps))
+                        .setSteps(command.getSteps().toBuilder()
+                                .clearRecords()
+                                .clearSteps()
+                                .addAllSteps(steps))
                         .build());
             } else if (command.getActionCase() != Command.ActionCase.ACTION_NOT_SET) {
                 commands.add(command);
@@ -100,6 +104,9 @@ final class Tail {
         for (Command command : commands) {
             for (Place done : command.getHome().getDoneList()) {
                 mark = Math.max(mark, done.getVersion());
+            }
+            for (long done : command.getHome().getDoneVersionsList()) {
+                mark = Math.max(mark, done);
             }
             for (Change done : command.getHome().getDonePackedList()) {
                 mark = Math.max(mark, done.getVersion() + done.getItemCount() - 1);

@@ -1,15 +1,15 @@
 package dev.meander.server.base;
 
-import dev.meander.protocol.Attributes;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Loop.Uptime;
-import dev.meander.wire.Change;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepRequestOrBuilder;
 import dev.meander.wire.TimeBounds;
 import dev.meander.wire.TimeMemory;
 import dev.meander.wire.UptimeReply;
+import java.util.List;
 
 /**
  * This server's copy of the <em>cluster time</em>: milliseconds that all servers share, in which the ground holds
@@ -126,16 +126,16 @@ public final class ClusterTime {
     }
 
     /**
-     * From version 4, for the steps that this server sends or takes. Their deadlines lag if their sender's copy does, or if
+     * For the steps that this server sends or takes. Their deadlines lag if their sender's copy does, or if
      * this one turns out to.
      */
-    public void saw(StepRequestOrBuilder request) {
+    public void saw(StepRequestOrBuilder request, List<ChangeRecord> steps) {
         long first = Long.MAX_VALUE;
         long last = 0;
-        for (Change step : request.getStepsList()) {
-            if (Attributes.hasDeadline(step.getAttributes())) {
-                first = Math.min(first, step.getVersion());
-                last = Math.max(last, step.getVersion());
+        for (ChangeRecord step : steps) {
+            if (step.hasDeadline()) {
+                first = Math.min(first, step.version());
+                last = Math.max(last, step.version());
             }
         }
         firstUnchecked = Math.min(firstUnchecked, first);

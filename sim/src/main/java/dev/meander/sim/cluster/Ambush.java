@@ -3,6 +3,7 @@ package dev.meander.sim.cluster;
 import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.MILLIS;
 
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.server.base.Protos;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimNetwork;
@@ -22,7 +23,7 @@ final class Ambush implements SimNetwork.Tap {
             message -> message.getPeer().getMergesCount() > 0,
             message -> message.getPeer().getAbsentCount() > 0,
             message -> message.getPeer().getHintsCount() > 0,
-            message -> message.getStep().getStepsCount() > 0,
+            message -> !ChangeRecords.isEmpty(message.getStep()),
             message -> message.getStepReply().getResultsCount() > 0,
             Message::hasWriteReply,
             raft(part -> part.getType() == RaftMessage.Type.VOTE),

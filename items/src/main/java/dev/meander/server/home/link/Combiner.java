@@ -1,5 +1,6 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Wire;
 import dev.meander.server.ground.StepCall;
 import dev.meander.server.transport.Detour;
@@ -45,7 +46,7 @@ final class Combiner implements GroundLink.Waiter {
         }
         byRange.computeIfAbsent(call.request().getRange(), _ -> new ArrayList<>())
                 .add(call);
-        waitingBytes += call.request().getSerializedSize();
+        waitingBytes += call.bytes();
         flushSoon();
     }
 
@@ -96,16 +97,17 @@ final class Combiner implements GroundLink.Waiter {
                 .setSender(self);
         Set<Long> homes = new LinkedHashSet<>();
         Map<Start, DiskProgress> disks = new LinkedHashMap<>();
+        List<ChangeRecord> steps = new ArrayList<>();
         int bytes = 0;
         for (StepCall call : calls) {
             StepRequest request = call.request();
-            all.setGeneration(Math.min(all.getGeneration(), request.getGeneration()))
-                    .addAllSteps(request.getStepsList());
+            all.setGeneration(Math.min(all.getGeneration(), request.getGeneration()));
+            steps.addAll(call.steps());
             if (request.getTimeMs() != 0 && (all.getTimeMs() == 0 || request.getTimeMs() < all.getTimeMs())) {
                 all.setTimeMs(request.getTimeMs());
             }
             homes.add(request.getSender());
-            bytes += request.getSerializedSize();
+            bytes += call.bytes();
             for (DiskProgress disk : request.getDisksList()) {
                 disks.merge(
                         new Start(disk.getNode(), disk.getBoot()),
@@ -113,7 +115,11 @@ final class Combiner implements GroundLink.Waiter {
                         (one, other) -> one.getSyncs() >= other.getSyncs() ? one : other);
             }
         }
-        link.call(all.addAllCombinedSenders(homes).addAllDisks(disks.values()), bytes, reply -> replied(calls, reply));
+        link.call(
+                all.addAllCombinedSenders(homes).addAllDisks(disks.values()),
+                steps,
+                bytes,
+                reply -> replied(calls, reply));
     }
 
     private void replied(List<StepCall> calls, Message reply) {

@@ -2,10 +2,8 @@ package dev.meander.server.home.link;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
-import dev.meander.protocol.ItemName;
-import dev.meander.server.base.Protos;
-import dev.meander.server.ground.StepService;
 import dev.meander.server.home.link.GroundCaller.Step;
 import dev.meander.wire.Change;
 import dev.meander.wire.StepReply;
@@ -61,8 +59,8 @@ final class Forwarding {
 
     /** Routes any step, new or to be repeated, as soon as there is room for what it may bring back. */
     void send(Step step) {
-        Change change = step.change();
-        if (!change.hasPatch() || !change.hasOrigin()) {
+        ChangeRecord change = step.change();
+        if (!change.isPatch() || !change.hasOrigin()) {
             route.accept(step);
             return;
         }
@@ -97,9 +95,8 @@ final class Forwarding {
             route.accept(move.question(move.destination()));
         } else if (move.mayWaitFor(move.to)) {
             move.charge(move.to, Long.MAX_VALUE);
-            // It shares its bytes with the whole reply.
-            Change own = Protos.parse(Change.parser(), next.toByteArray());
-            route.accept(new Step(StepService.keyOf(own), own, move, step.beganNanos()));
+            ChangeRecord own = ChangeRecord.of(next);
+            route.accept(new Step(own.key(), own, move, step.beganNanos()));
         } else {
             waiting.addFirst(move);
         }
@@ -112,7 +109,7 @@ final class Forwarding {
             return step;
         }
         move.release();
-        return step.change().hasPatch() ? step : move.question(step.key());
+        return step.change().isPatch() ? step : move.question(step.key());
     }
 
     void tick() {
@@ -202,19 +199,18 @@ final class Forwarding {
         }
 
         Key destination() {
-            return ItemName.of(patch.change().getName())
-                    .groundKey(patch.change().getCell());
+            return patch.change().name().groundKey(patch.change().cell());
         }
 
         Step question(Key key) {
             Change check = Change.newBuilder()
-                    .setName(patch.change().getName())
+                    .setName(patch.change().name().toWire())
                     .setArrive(true)
                     .setCell(key.cell())
                     .setCheck(ByteString.EMPTY)
                     .setBackground(true)
                     .build();
-            return new Step(key, check, new Question(this), patch.beganNanos());
+            return new Step(key, ChangeRecord.of(check), new Question(this), patch.beganNanos());
         }
 
         boolean fits() {
@@ -241,7 +237,7 @@ final class Forwarding {
             lastTick = untilTick;
             charged = itemBytes > 0
                     ? itemBytes
-                    : Math.max(usualBytes, patch.change().getSerializedSize());
+                    : Math.max(usualBytes, patch.change().size());
             underWay.add(this);
             count(charged);
         }

@@ -5,6 +5,8 @@ import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
@@ -18,7 +20,6 @@ import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
-import dev.meander.wire.Change;
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
@@ -59,7 +60,7 @@ public final class GroundCaller {
         void stepped(StepReply.Result result, long floor);
     }
 
-    record Step(Key key, Change change, Sender sender, long beganNanos) {}
+    record Step(Key key, ChangeRecord change, Sender sender, long beganNanos) {}
 
     private final Services services;
     private final Replicas replicas;
@@ -107,10 +108,21 @@ public final class GroundCaller {
 
     /** Takes a request that is for this server's ground, or that it is to pass on. */
     public void receive(StepRequest request, Consumer<Message.Builder> reply) {
-        if (request.getPassTo() == 0) {
-            local.handle(request, reply);
+        List<ChangeRecord> steps;
+        try {
+            steps = ChangeRecords.of(request);
+        } catch (IllegalArgumentException e) {
+            reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+            return;
+        }
+        receive(new StepCall(request, steps, reply));
+    }
+
+    private void receive(StepCall call) {
+        if (call.request().getPassTo() == 0) {
+            local.handle(call);
         } else {
-            linkTo(request.getPassTo()).combine(new StepCall(request, reply));
+            linkTo(call.request().getPassTo()).combine(call);
         }
     }
 
@@ -180,7 +192,7 @@ public final class GroundCaller {
         return target != null && target.isDown();
     }
 
-    public void send(Key key, Change change, Sender sender) {
+    public void send(Key key, ChangeRecord change, Sender sender) {
         forwarding.send(new Step(key, change, sender, services.loop().nanos()));
     }
 
@@ -271,8 +283,13 @@ public final class GroundCaller {
         return links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
     }
 
-    void call(@Nullable GroundLink link, StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
-        List<Replica> homes = homesOf(request.getStepsList());
+    void call(
+            @Nullable GroundLink link,
+            StepRequest.Builder request,
+            List<ChangeRecord> steps,
+            int stepBytes,
+            Consumer<Message> onReply) {
+        List<Replica> homes = homesOf(steps);
         request.addAllDisks(replicas.rollback.progressOf(
                 Lists.transform(homes, home -> home.raft().members())));
         Consumer<Message> heard = reply -> {
@@ -282,22 +299,23 @@ public final class GroundCaller {
             onReply.accept(reply);
         };
         if (link == null) {
-            receive(request.build(), reply -> replicas.beforeFlush(() -> heard.accept(reply.build())));
+            receive(new StepCall(
+                    request.build(), steps, reply -> replicas.beforeFlush(() -> heard.accept(reply.build()))));
             return;
         }
         long sentNanos = services.loop().nanos();
         long ground = request.getPassTo() == 0 ? link.node : request.getPassTo();
-        link.call(request, stepBytes, reply -> {
+        link.call(request, steps, stepBytes, reply -> {
             allWritableNanos.compute(
                     ground, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
             heard.accept(reply);
         });
     }
 
-    private List<Replica> homesOf(List<Change> steps) {
+    private List<Replica> homesOf(List<ChangeRecord> steps) {
         List<Replica> homes = new ArrayList<>();
-        for (Change step : steps) {
-            Key key = ItemName.of(step.getName()).homeKey();
+        for (ChangeRecord step : steps) {
+            Key key = Key.home(step.hash());
             // A home's steps come in a row.
             if (homes.isEmpty() || !homes.getLast().span().contains(key)) {
                 Replica home = replicas.owning(key);

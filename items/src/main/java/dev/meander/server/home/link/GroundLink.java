@@ -1,5 +1,7 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.ground.StepCall;
@@ -147,11 +149,18 @@ final class GroundLink implements Detour.Traveller {
     }
 
     /** Steps go at once, so they need {@link #room}. A request without any waits its turn. */
-    void call(StepRequest.Builder request, int stepBytes, Consumer<Message> onReply) {
-        if (request.getStepsCount() == 0) {
+    void call(StepRequest.Builder request, List<ChangeRecord> steps, int stepBytes, Consumer<Message> onReply) {
+        if (steps.isEmpty()) {
             questions.add(new Question(request, onReply));
         } else {
-            awaited.put(send(request, stepBytes), onReply);
+            // Steps that are passed on have the time of their homes.
+            services.clusterTime().saw(request, steps);
+            request.setTimeMs(
+                    request.getTimeMs() != 0
+                            ? request.getTimeMs()
+                            : services.clusterTime().millis());
+            awaited.put(
+                    send(ChangeRecords.put(request, steps, services.version().current()), stepBytes), onReply);
         }
         caller.flushSoon(this);
     }
@@ -219,18 +228,10 @@ final class GroundLink implements Detour.Traveller {
 
     private LinkWindow.Sent send(StepRequest.Builder request, int stepBytes) {
         long now = services.loop().nanos();
-        boolean quick = request.getStepsCount() == 0;
+        boolean quick = ChangeRecords.isEmpty(request);
         LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
         sentInFlush = true;
         pingedNanos = quick ? now : pingedNanos;
-        if (!quick) {
-            // Steps that are passed on have the time of their homes.
-            services.clusterTime().saw(request);
-            request.setTimeMs(
-                    request.getTimeMs() != 0
-                            ? request.getTimeMs()
-                            : services.clusterTime().millis());
-        }
         detour.call(
                 Message.newBuilder().setStep(request),
                 quick ? Detour.PING_TIMEOUT_NANOS : services.map().failover().callNanos(),

@@ -2,6 +2,7 @@ package dev.meander.server.home.link;
 
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
+import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Wire;
@@ -287,7 +288,7 @@ final class GroundTarget implements GroundLink.Waiter {
             int from = sent;
             int bytes = 0;
             while (sent < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
-                bytes += steps.get(sent++).change().getSerializedSize();
+                bytes += steps.get(sent++).change().size();
             }
             room -= bytes;
             sendSteps(link, hop != leader.node(), new ArrayList<>(steps.subList(from, sent)), bytes);
@@ -311,8 +312,7 @@ final class GroundTarget implements GroundLink.Waiter {
         Call call = new Call(leader.node(), combined, services.loop().nanos(), batch);
         calls.add(call);
         StepRequest.Builder request = request(batch.getFirst().key()).setPassTo(combined ? call.node : 0);
-        batch.forEach(step -> request.addSteps(step.change()));
-        caller.call(link, request, bytes, reply -> {
+        caller.call(link, request, List.copyOf(Lists.transform(batch, Step::change)), bytes, reply -> {
             if (!calls.remove(call)) {
                 return;
             }
@@ -369,7 +369,7 @@ final class GroundTarget implements GroundLink.Waiter {
         if (!probes.isEmpty() && caller.lacksMajorityHere(id())) {
             secondOpinion.seek(hint.getRange().getMembers(), request(key));
         }
-        caller.call(link(asked), request(key), 0, reply -> probed(asked, reply));
+        caller.call(link(asked), request(key), List.of(), 0, reply -> probed(asked, reply));
     }
 
     private void probed(long asked, Message reply) {

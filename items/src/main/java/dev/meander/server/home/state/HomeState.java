@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
@@ -62,18 +63,27 @@ public final class HomeState implements RangeState {
     /** A change that is logged, and not yet logged as done. */
     public static final class Pending {
         public final ItemName name;
-        public final Change change;
+        public final ChangeRecord change;
+
         /** Whether this replica, as leader, has seen it arrive. Not replicated. */
         public boolean arrived;
 
-        Pending(ItemName name, Change change) {
-            this.name = name;
+        // Copies, so that ending it reads nothing else.
+        final int bytes;
+        final int itemCount;
+        final boolean deletes;
+
+        Pending(ChangeRecord change) {
+            this.name = change.name();
             this.change = change;
+            this.bytes = change.size();
+            this.itemCount = change.itemCount();
+            this.deletes = change.isDeletion();
         }
 
         public WriteResult result(boolean existed) {
             return WriteResult.newBuilder()
-                    .setVersion(change.getVersion())
+                    .setVersion(change.version())
                     .setExisted(existed)
                     .build();
         }
@@ -137,7 +147,7 @@ public final class HomeState implements RangeState {
         this.layerFences = new LayerFences(highestVersion);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
-                .forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
+                .forEach(change -> pending.add(new Pending(ChangeRecord.of(change))));
     }
 
     public HomeRows rows() {
@@ -166,13 +176,13 @@ public final class HomeState implements RangeState {
     }
 
     /** The pending change of this name, once the ground has taken it: until then a floor may yet raise its version. Null for a patch, which is not the whole item. */
-    public @Nullable Change arrived(ItemName name, HomeRow row) {
+    public @Nullable ChangeRecord arrived(ItemName name, HomeRow row) {
         Pending found = pending.of(name, row);
-        return found != null && found.arrived && !found.change.hasPatch() ? found.change : null;
+        return found != null && found.arrived && !found.change.isPatch() ? found.change : null;
     }
 
     /** The row's change, if it is not done and this leader has not seen it arrive. */
-    public @Nullable Change yetToArrive(ItemName name, HomeRow row) {
+    public @Nullable ChangeRecord yetToArrive(ItemName name, HomeRow row) {
         Pending found = pending.of(name, row);
         return found == null || found.arrived ? null : found.change;
     }
@@ -260,7 +270,7 @@ public final class HomeState implements RangeState {
             long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
             reply.setCut(cut)
                     .setPending(pending.all().stream()
-                            .anyMatch(each -> each.change.getVersion() <= upTo
+                            .anyMatch(each -> each.change.version() <= upTo
                                     && each.name.layer().equals(cut.getDrop().getLayer())));
         }
         return reply.build();
@@ -359,6 +369,9 @@ public final class HomeState implements RangeState {
         }
         for (Place done : batch.getDoneList()) {
             pending.remove(done.getVersion());
+        }
+        for (int i = 0; i < batch.getDoneVersionsCount(); i++) {
+            pending.remove(batch.getDoneVersions(i));
         }
         batch.getDonePackedList().forEach(pending::removePacked);
         if (batch.hasInsert()) {
@@ -526,7 +539,7 @@ public final class HomeState implements RangeState {
         InsertReceipt earlier = inserts.get(request.getId());
         if (earlier != null) {
             Set<ItemName> names = Set.copyOf(PackedItems.names(request.getItems()));
-            return pending.all().stream().anyMatch(each -> each.change.getFresh() && names.contains(each.name))
+            return pending.all().stream().anyMatch(each -> each.change.isFresh() && names.contains(each.name))
                     ? Insertion.failed(
                             Wire.failure(Failure.Code.IN_DOUBT, "the ground has yet to take some of the items"))
                     : new Insertion(null, earlier, List.of());
@@ -550,7 +563,7 @@ public final class HomeState implements RangeState {
             }
             return taken;
         });
-        insertion.pending().forEach(change -> pending.add(new Pending(ItemName.of(change.getName()), change)));
+        insertion.pending().forEach(change -> pending.add(new Pending(ChangeRecord.of(change))));
         inserts.add(insertion.receipt());
         return insertion;
     }
@@ -591,35 +604,34 @@ public final class HomeState implements RangeState {
     /** Stores the row that a write leads to, and holds its change for the ground. */
     private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, HomeBatch batch, Changes changes) {
         boolean existed = isItem(name, old);
-        Change.Builder change = Change.newBuilder()
-                .setName(write.getName())
-                .setVersion(row.version())
-                .setBackground(write.getBackground());
+        boolean leaves = old.exists() && old.cell() != row.cell();
+        int flags = (write.getBackground() ? ChangeRecord.BACKGROUND : 0) | (leaves ? ChangeRecord.HAS_ORIGIN : 0);
+        long origin = leaves ? old.cell() : 0;
+        ChangeRecord change;
         if (write.getDelete()) {
             // A home has a time only from version 3 on.
-            change.setDeleted(true).setExpired(write.getClient() == 0 && time.getClocksCount() > 0);
+            boolean expired = write.getClient() == 0 && time.getClocksCount() > 0;
+            flags |= ChangeRecord.DELETED | (expired ? ChangeRecord.EXPIRED : 0);
+            change = ChangeRecord.of(flags, name, 0, 0, row.version(), ByteString.EMPTY, ByteString.EMPTY)
+                    .with(0, origin, 0);
         } else {
             ByteString attributes = write.getAttributes();
+            flags |= ChangeRecord.ARRIVES | (old.exists() ? 0 : ChangeRecord.FRESH);
             if (write.hasPatch() && existed) {
-                change.setPatch(write.getPatch()).setBase(batch.getNamesBases() ? old.version() : 0);
+                flags |= ChangeRecord.PATCH
+                        | (write.getPatch().getKeepPosition() ? ChangeRecord.KEEPS_POSITION : 0)
+                        | (write.getPatch().getKeepValue() ? ChangeRecord.KEEPS_VALUE : 0);
             } else if (write.hasPatch()) {
                 attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
             }
-            change.setArrive(true)
-                    .setCell(row.cell())
-                    .setLat(write.getLat())
-                    .setLon(write.getLon())
-                    .setValue(write.getValue())
-                    .setAttributes(
-                            write.getTtlMs() > 0 || (batch.getRestatesDeadlines() && row.deadline() != 0)
-                                    ? Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs())
-                                    : attributes)
-                    .setFresh(!old.exists());
+            if (write.getTtlMs() > 0 || (batch.getRestatesDeadlines() && row.deadline() != 0)) {
+                attributes = Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs());
+            }
+            change = ChangeRecord.of(
+                            flags, name, write.getLat(), write.getLon(), row.version(), write.getValue(), attributes)
+                    .with(row.cell(), origin, batch.getNamesBases() ? old.version() : 0);
         }
-        if (old.exists() && old.cell() != row.cell()) {
-            change.setOrigin(old.cell());
-        }
-        Pending logged = new Pending(name, PendingChanges.detached(change));
+        Pending logged = new Pending(change);
         pending.add(logged);
         store(name, old, row, changes);
         return new Decision(null, logged, existed, false);
@@ -635,8 +647,9 @@ public final class HomeState implements RangeState {
         long version = nextVersion(clock);
         // A newer version must not lift an item out of a drop.
         boolean dropped = isDropped(name, again.getVersion());
-        Change.Builder change = dropped ? deletion(old.change) : old.change.toBuilder();
-        Pending renumbered = new Pending(name, change.setVersion(version).build());
+        Change.Builder change = dropped ? deletion(old.change) : old.change.toWire().toBuilder();
+        Pending renumbered =
+                new Pending(ChangeRecord.of(change.setVersion(version).build()));
         pending.add(renumbered);
         inserts.renumber(again.getVersion(), version);
         keys.renumber(again.getVersion(), version, changes);
@@ -657,11 +670,11 @@ public final class HomeState implements RangeState {
     }
 
     /** Takes away the copy that a change which has not arrived would have replaced. */
-    private static Change.Builder deletion(Change change) {
+    private static Change.Builder deletion(ChangeRecord change) {
         return Change.newBuilder()
-                .setName(change.getName())
+                .setName(change.name().toWire())
                 .setDeleted(true)
-                .setOrigin(change.hasOrigin() ? change.getOrigin() : change.getCell());
+                .setOrigin(change.hasOrigin() ? change.origin() : change.cell());
     }
 
     private void mend(HomeMend mend, Changes changes) {
@@ -672,8 +685,8 @@ public final class HomeState implements RangeState {
             ItemName name = ItemName.of(place.getName());
             Pending dropped = pending.of(name, table().get(name));
             if (dropped != null) {
-                pending.remove(dropped.change.getVersion());
-                keys.renumber(dropped.change.getVersion(), 0, changes);
+                pending.remove(dropped.change.version());
+                keys.renumber(dropped.change.version(), 0, changes);
             }
             HomeRow row = table().get(name);
             long deadline = place.getDeadlineMs() == 0
@@ -855,7 +868,7 @@ public final class HomeState implements RangeState {
                 .clearPending()
                 .addAllPending(pending.all().stream()
                         .filter(each -> !each.name.homeKey().isBefore(from))
-                        .map(each -> each.change)
+                        .map(each -> each.change.toWire())
                         .toList())
                 .build();
         HomeState right = new HomeState(moved, meta);

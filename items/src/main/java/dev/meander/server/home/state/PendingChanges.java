@@ -1,9 +1,7 @@
 package dev.meander.server.home.state;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ItemName;
-import dev.meander.protocol.PackedItems;
 import dev.meander.server.home.state.HomeState.Pending;
 import dev.meander.wire.Change;
 import java.util.ArrayList;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The changes that one home has logged, and not yet as done. They are kept in order of version, since they end in nearly
  * that order: finding each of an import's thousands by its name took five cache misses.
  *
- * <p>The changes of a bulk insert stay {@linkplain PackedItems packed} as one, until any of them is wanted by itself.
+ * <p>The changes of a bulk insert stay packed as one, until any of them is wanted by itself.
  * Both forms mean the same, so each replica unpacks them when it has to.
  */
 final class PendingChanges {
@@ -39,27 +37,15 @@ final class PendingChanges {
     /** The row of a deleted item may be swept away while its change is pending, so these are also kept by name. */
     private final Map<ItemName, Pending> deletes = new HashMap<>();
 
-    /** A write's bytes are slices of its whole entry or request, which a change that stays pending must not keep. */
-    static Change detached(Change.Builder change) {
-        return change.setName(copy(change.getName()))
-                .setValue(copy(change.getValue()))
-                .setAttributes(copy(change.getAttributes()))
-                .build();
-    }
-
-    private static ByteString copy(ByteString slice) {
-        return slice.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(slice.toByteArray());
-    }
-
     /** Its version must be the highest yet. */
     void add(Pending pending) {
         if (end == changes.length) {
             compact();
         }
-        versions[end] = pending.change.getVersion();
+        versions[end] = pending.change.version();
         changes[end++] = pending;
         bytes += bytesOf(pending);
-        if (pending.change.getDeleted()) {
+        if (pending.deletes) {
             deletes.put(pending.name, pending);
         }
     }
@@ -89,7 +75,7 @@ final class PendingChanges {
         while (first < end && changes[first] == null) {
             first++;
         }
-        if (!deletes.isEmpty() && removed.change.getDeleted()) {
+        if (!deletes.isEmpty() && removed.deletes) {
             deletes.remove(removed.name);
         }
         return removed;
@@ -117,18 +103,17 @@ final class PendingChanges {
 
     private int packedAt(int at) {
         Pending pending = at < 0 ? null : changes[at];
-        return pending == null ? 0 : pending.change.getItemCount();
+        return pending == null ? 0 : pending.itemCount;
     }
 
     private void unpack() {
         List<Pending> held = held();
         IntStream.range(first, end).forEach(this::removeAt);
         for (Pending pending : held) {
-            if (pending.change.getItemCount() == 0) {
+            if (pending.itemCount == 0) {
                 add(pending);
             } else {
-                PackedItems.unpack(List.of(pending.change))
-                        .forEach(change -> add(new Pending(ItemName.of(change.getName()), change)));
+                ChangeRecords.unpack(List.of(pending.change)).forEach(change -> add(new Pending(change)));
             }
         }
     }
@@ -153,12 +138,7 @@ final class PendingChanges {
     }
 
     private static long bytesOf(Pending pending) {
-        Change change = pending.change;
-        return OVERHEAD_BYTES
-                + change.getName().size()
-                + change.getItems().size()
-                + change.getValue().size()
-                + change.getAttributes().size();
+        return OVERHEAD_BYTES + pending.bytes;
     }
 
     /** A copy, unpacked and in order of version. */
@@ -168,7 +148,7 @@ final class PendingChanges {
     }
 
     List<Change> toWire() {
-        return held().stream().map(each -> each.change).toList();
+        return held().stream().map(each -> each.change.toWire()).toList();
     }
 
     private List<Pending> held() {

@@ -136,8 +136,8 @@ final class BulkInsert {
     }
 
     private void leaveToItemWrites(String cause) {
-        home.resume(change -> change.getVersion() >= receipt.getVersion()
-                && change.getVersion() < receipt.getVersion() + receipt.getCount());
+        home.resume(change -> change.version() >= receipt.getVersion()
+                && change.version() < receipt.getVersion() + receipt.getCount());
         finish(Wire.failed(Failure.Code.IN_DOUBT, cause));
     }
 

@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.CHANGES_RESUMED;
 
 import com.google.common.collect.ImmutableSet;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -15,7 +16,6 @@ import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
-import dev.meander.wire.Change;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
@@ -216,7 +216,7 @@ final class HomeLeader {
     }
 
     /** Finishes these of the pending changes, which nobody else is doing. */
-    void resume(Predicate<Change> which) {
+    void resume(Predicate<ChangeRecord> which) {
         state().pending().stream().filter(pending -> which.test(pending.change)).forEach(pending -> {
             services.counters().count(CHANGES_RESUMED);
             ItemWrite itemWrite = new ItemWrite(this, pending.name);

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.state.HomeRow;
@@ -21,10 +22,10 @@ import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.InsertRequest;
-import dev.meander.wire.Place;
 import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +43,10 @@ final class HomeLog {
     private final Admission admission = new Admission();
     private final ArrayDeque<Entry> proposed = new ArrayDeque<>();
     private final Leadership leadership;
-    private final List<Place> done = new ArrayList<>();
+    /** The versions of the changes that are done, and not yet logged as such. */
+    private long[] done = new long[16];
+
+    private int doneCount;
     private final List<Change> donePacked = new ArrayList<>();
     private List<ItemWrite> toRenumber = new ArrayList<>();
     private List<ItemWrite> toLog = new ArrayList<>();
@@ -138,8 +142,9 @@ final class HomeLog {
         flushSoon();
     }
 
-    void done(Place change) {
-        done.add(change);
+    void done(long version) {
+        done = doneCount < done.length ? done : Arrays.copyOf(done, 2 * doneCount);
+        done[doneCount++] = version;
     }
 
     /** It is logged soon, since until then each checkpoint writes its items once more. */
@@ -187,7 +192,7 @@ final class HomeLog {
     private void flush() {
         flushDue = false;
         if (!home.isCurrent()
-                || (done.isEmpty()
+                || (doneCount == 0
                         && donePacked.isEmpty()
                         && toLog.isEmpty()
                         && toRenumber.isEmpty()
@@ -228,11 +233,17 @@ final class HomeLog {
     }
 
     private HomeBatch.Builder newBatch() {
-        HomeBatch.Builder batch = HomeBatch.newBuilder()
-                .setClock(home.services.clock().now())
-                .addAllDone(done)
-                .addAllDonePacked(donePacked);
-        done.clear();
+        HomeBatch.Builder batch =
+                HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDonePacked(donePacked);
+        boolean flat = home.services.version().current() >= Protocol.SINCE_0_7;
+        for (int i = 0; i < doneCount; i++) {
+            if (flat) {
+                batch.addDoneVersions(done[i]);
+            } else {
+                batch.addDoneBuilder().setVersion(done[i]);
+            }
+        }
+        doneCount = 0;
         donePacked.clear();
         return batch;
     }

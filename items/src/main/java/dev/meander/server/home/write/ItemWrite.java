@@ -11,13 +11,13 @@ import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.TooLargeException;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
-import dev.meander.server.ground.StepService;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.link.Inspector;
@@ -215,7 +215,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setShowAttributes(!write.getPatch().getAdd().isEmpty())
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
-        home.ground.send(inspection.key, step, inspection);
+        home.ground.send(inspection.key, ChangeRecord.of(step), inspection);
     }
 
     /** A patch that adds is logged with its sums, so that its steps can be repeated. */
@@ -388,7 +388,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 current.arrived = true;
                 departing = true;
                 home.services.counters().count(MOVES_ACROSS_RANGES);
-                home.ground.send(stepKey(), StepService.departureOf(current.change), this);
+                home.ground.send(stepKey(), current.change.departure(), this);
             }
             case BELOW_FLOOR -> {
                 home.services.counters().count(FLOOR_REFUSALS);
@@ -405,7 +405,7 @@ final class ItemWrite implements GroundCaller.Sender {
                     home.overtaken.remove(this);
                 }
                 passed(ServerStage.HOME_STEPS);
-                home.log.done(place());
+                home.log.done(current.change.version());
                 WriteResult saved = current.result(existed);
                 finish(
                         request == null || write().getFieldsAfter().isEmpty()
@@ -426,14 +426,14 @@ final class ItemWrite implements GroundCaller.Sender {
     }
 
     private Key stepKey() {
-        Change change = requireNonNull(pending).change;
-        return name.groundKey(departing ? change.getOrigin() : StepService.cellOf(change));
+        ChangeRecord change = requireNonNull(pending).change;
+        return name.groundKey(departing ? change.origin() : change.firstCell());
     }
 
     /** A version names one change of its home. */
     Place place() {
         return Place.newBuilder()
-                .setVersion(requireNonNull(pending).change.getVersion())
+                .setVersion(requireNonNull(pending).change.version())
                 .build();
     }
 

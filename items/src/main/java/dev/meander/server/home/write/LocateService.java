@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerCursor;
@@ -11,6 +12,7 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.ClusterTime;
+import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeRow;
@@ -20,7 +22,6 @@ import dev.meander.server.query.ReadQueue;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
 import dev.meander.server.range.state.RestoreFence;
-import dev.meander.wire.Change;
 import dev.meander.wire.Failure;
 import dev.meander.wire.LayerTotal;
 import dev.meander.wire.LocateReply;
@@ -262,14 +263,14 @@ public final class LocateService {
      * waited for: replicas take them at different moments, so one get could see the new state and the next the old.
      */
     private void addFormer(HomeState state, ItemName name, HomeRow row, LocateReply.Builder reply) {
-        Change change = reply.getPlacesCount() == 0 ? null : state.yetToArrive(name, row);
+        ChangeRecord change = reply.getPlacesCount() == 0 ? null : state.yetToArrive(name, row);
         if (change == null) {
             return;
         }
-        long origin = change.hasOrigin() ? change.getOrigin() : change.getCell();
-        if (ground.isRefusing(name.groundKey(change.getCell()))
-                || (change.hasPatch() && ground.isRefusing(name.groundKey(origin)))) {
-            if (change.getFresh()) {
+        long origin = change.hasOrigin() ? change.origin() : change.cell();
+        if (ground.isRefusing(name.groundKey(change.cell()))
+                || (change.isPatch() && ground.isRefusing(name.groundKey(origin)))) {
+            if (change.isFresh()) {
                 reply.setFormer(Place.getDefaultInstance());
             } else {
                 long cut = state.lastCut(name.layer());
@@ -366,7 +367,7 @@ public final class LocateService {
         if (!state.isItem(name, row)) {
             return;
         }
-        Change pending = state.arrived(name, row);
+        ChangeRecord pending = state.arrived(name, row);
         if (pending == null
                 || reply.getArrivingList().stream()
                                 .mapToInt(WireItem::getSerializedSize)
@@ -377,13 +378,7 @@ public final class LocateService {
                     .setCell(row.cell())
                     .setVersion(row.version()));
         } else {
-            reply.addArriving(WireItem.newBuilder()
-                    .setName(pending.getName())
-                    .setLat(pending.getLat())
-                    .setLon(pending.getLon())
-                    .setValue(pending.getValue())
-                    .setAttributes(pending.getAttributes())
-                    .setVersion(pending.getVersion()));
+            reply.addArriving(GroundRows.item(name, pending.row()));
         }
     }
 }

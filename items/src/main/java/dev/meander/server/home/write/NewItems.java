@@ -6,11 +6,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.RequestLimits;
-import dev.meander.wire.Change;
 import dev.meander.wire.InsertRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -86,7 +86,8 @@ final class NewItems {
     }
 
     /** The packed step of these items, the first of which has this version. */
-    Change step(int from, int to, long version) {
-        return PackedItems.change(request.getItems().substring(starts[from], starts[to]), to - from, version);
+    ChangeRecord step(int from, int to, long version) {
+        return ChangeRecord.of(
+                PackedItems.change(request.getItems().substring(starts[from], starts[to]), to - from, version));
     }
 }

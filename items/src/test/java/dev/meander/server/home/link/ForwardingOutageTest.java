@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -65,7 +66,7 @@ class ForwardingOutageTest {
     void manyRangesThatAreDownLeaveRoomForTheOthers() {
         fillRoomOf(10);
         findDown(10);
-        assertThat(stuck).allMatch(step -> step.change().getValue().isEmpty());
+        assertThat(stuck).allMatch(step -> step.change().toWire().getValue().isEmpty());
         assertThat(reaches(SOUND)).isTrue();
     }
 
@@ -77,7 +78,7 @@ class ForwardingOutageTest {
         stuck.getFirst().sender().stepped(StepReply.Result.SUPERSEDED, 0);
         assertThat(routed)
                 .singleElement()
-                .matches(step -> step.change().hasPatch() && step.key().cell() == 1);
+                .matches(step -> step.change().isPatch() && step.key().cell() == 1);
     }
 
     @Test
@@ -113,7 +114,7 @@ class ForwardingOutageTest {
                 Change.newBuilder().setName(name.toWire()).setArrive(true).setCell(range);
         Change patch =
                 move.clone().setOrigin(1).setPatch(Patch.getDefaultInstance()).build();
-        forwarding.send(new Step(name.groundKey(1), patch, PATIENT, 0));
+        forwarding.send(new Step(name.groundKey(1), ChangeRecord.of(patch), PATIENT, 0));
         Step atOrigin = routed.poll();
         if (atOrigin != null) {
             forwarding.forward(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Wire;
@@ -31,7 +32,7 @@ class ForwardingTest {
     private final ArrayDeque<Step> atOrigin = new ArrayDeque<>();
     private final List<Step> carried = new ArrayList<>();
     private final Forwarding forwarding =
-            new Forwarding(map, ROOM, step -> (step.change().hasPatch() ? atOrigin : carried).add(step), _ -> false);
+            new Forwarding(map, ROOM, step -> (step.change().isPatch() ? atOrigin : carried).add(step), _ -> false);
     private boolean leading = true;
     private int arrived;
     private int sent;
@@ -99,7 +100,7 @@ class ForwardingTest {
         for (int tick = 0; tick < 50; tick++) {
             forwarding.tick();
             answerOrigins();
-            carried.removeIf(step -> step.change().getCell() >= 300);
+            carried.removeIf(step -> step.change().cell() >= 300);
             arriveAll();
         }
         assertThat(arrived).isEqualTo(50);
@@ -152,7 +153,7 @@ class ForwardingTest {
                     .setCell(100L * to + 2)
                     .setPatch(Patch.newBuilder().setKeepValue(true))
                     .build();
-            forwarding.send(new Step(StepService.keyOf(patch), patch, new Home(), 0));
+            forwarding.send(new Step(StepService.keyOf(patch), ChangeRecord.of(patch), new Home(), 0));
         }
     }
 
@@ -168,9 +169,9 @@ class ForwardingTest {
         for (Step step = atOrigin.poll(); step != null; step = atOrigin.poll()) {
             forwarding.forward(
                     step,
-                    step.change().toBuilder()
+                    step.change().toWire().toBuilder()
                             .clearPatch()
-                            .setValue(ByteString.copyFrom(new byte[step.change().getCell() < 200 ? 20 : ITEM_BYTES]))
+                            .setValue(ByteString.copyFrom(new byte[step.change().cell() < 200 ? 20 : ITEM_BYTES]))
                             .build());
         }
     }

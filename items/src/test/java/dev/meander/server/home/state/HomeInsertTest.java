@@ -45,7 +45,7 @@ class HomeInsertTest {
         assertThat(home.table().get(name(1)).version()).isEqualTo(kept);
         assertThat(home.items()).isEqualTo(4);
         assertThat(home.pending()).extracting(each -> each.name).containsExactly(name(0), name(2), name(5));
-        assertThat(home.pending()).allMatch(each -> home.table().get(each.name).version() == each.change.getVersion());
+        assertThat(home.pending()).allMatch(each -> home.table().get(each.name).version() == each.change.version());
     }
 
     @Test

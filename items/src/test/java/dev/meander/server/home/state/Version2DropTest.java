@@ -45,7 +45,7 @@ class Version2DropTest {
         assertThat(patch.result().getFailure().getCode()).isEqualTo(Failure.Code.CONFLICT);
         Decision put = log(write(1, 12 * SECOND).setIfAbsent(true), 6);
         assertThat(put.existed()).isFalse();
-        assertThat(put.pending().change.getOrigin()).isEqualTo(5);
+        assertThat(put.pending().change.origin()).isEqualTo(5);
         finish(put);
 
         assertThat(step(DropStep.Kind.CLEAR).getCut().getDeleted()).isZero();
@@ -95,7 +95,10 @@ class Version2DropTest {
         Decision move = log(write(1, 2 * SECOND), 6);
         assertThat(step(DropStep.Kind.CUT).getPending()).isTrue();
 
-        Change again = apply(HomeBatch.newBuilder().addAgain(place(move))).pending().change;
+        Change again = apply(HomeBatch.newBuilder().addAgain(place(move)))
+                .pending()
+                .change
+                .toWire();
 
         assertThat(again.getDeleted()).isTrue();
         assertThat(again.getOrigin()).isEqualTo(5);

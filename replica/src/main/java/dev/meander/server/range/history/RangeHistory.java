@@ -1,10 +1,10 @@
 package dev.meander.server.range.history;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
-import dev.meander.wire.Change;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
@@ -158,17 +158,16 @@ public final class RangeHistory {
         return layers != 0 && !mending && (layers & HistoryRecord.layerBit(name.bytes(), 0)) != 0;
     }
 
-    /** The step has stored this row. */
-    public void arrived(ItemName name, Change step, byte[] row) {
+    /** The step has stored its row. */
+    public void arrived(ItemName name, ChangeRecord step) {
         if (records(name)) {
-            long origin =
-                    step.getFresh() ? HistoryRecord.NO_ORIGIN : step.hasOrigin() ? step.getOrigin() : step.getCell();
-            log.append(HistoryRecord.put(nextTime(), step.getCell(), name, row, origin));
+            long origin = step.isFresh() ? HistoryRecord.NO_ORIGIN : step.hasOrigin() ? step.origin() : step.cell();
+            log.append(HistoryRecord.put(nextTime(), step.cell(), name, step.row(), origin));
         }
     }
 
     /** The step has taken this row from the cell, or replaced it there. */
-    public void removed(ItemName name, Change step, long cell, byte[] row) {
+    public void removed(ItemName name, ChangeRecord step, long cell, byte[] row) {
         if (records(name)) {
             log.append(HistoryRecord.removal(nextTime(), cell, name, row, step));
         }

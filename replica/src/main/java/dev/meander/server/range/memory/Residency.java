@@ -5,6 +5,8 @@ import static dev.meander.server.base.Counters.Event.RANGES_LOADED;
 import static dev.meander.server.range.state.RangeState.Shortage.MIN_STAY_NANOS;
 
 import dev.meander.geo.Span;
+import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.MemoryUse;
@@ -15,7 +17,6 @@ import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.store.Persistence;
 import dev.meander.storage.Disk;
-import dev.meander.wire.Change;
 import dev.meander.wire.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -166,7 +167,7 @@ public final class Residency implements ReplicaHost.Memory {
 
     private static boolean changesOldItems(Command command) {
         return (command.hasHome() && !command.getHome().getFresh())
-                || !command.getSteps().getStepsList().stream().allMatch(Change::getFresh);
+                || !ChangeRecords.of(command.getSteps()).stream().allMatch(ChangeRecord::isFresh);
     }
 
     /** Whether what a start or an import left on disk has been loaded so lately that the writes which this held up may still be in the queues. */
