@@ -510,7 +510,7 @@ public final class GroundState implements RangeState {
     private Result arrive(ItemName name, ChangeRecord step, Changes changes) {
         long cell = step.cell();
         long held = pages.indexAt(cell, name).version(cell, name);
-        if (held == 0 && notes.newest(cell, name, step.version()) != null) {
+        if (held == 0 && notes.newest(cell, name, step.version(), Long.MAX_VALUE) != null) {
             return Result.SUPERSEDED;
         }
         if (held >= step.version()) {

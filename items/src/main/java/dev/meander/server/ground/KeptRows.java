@@ -47,7 +47,11 @@ public final class KeptRows {
     static void deleteLast(long cell, ItemName name, byte[] row, Notes notes, Changes changes) {
         Note last = row.length < LARGE_BYTES
                 ? null
-                : notes.newest(cell, name, Rows.version(row, 0) - (long) row.length * LOOK_BACK_PER_BYTE);
+                : notes.newest(
+                        cell,
+                        name,
+                        Rows.version(row, 0) - (long) row.length * LOOK_BACK_PER_BYTE,
+                        Rows.version(row, 0));
         if (last != null) {
             changes.deleteRow(name.groundKey(cell), rowName(name, last.getVersion()));
         }

@@ -6,7 +6,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.wire.Note;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -36,14 +37,21 @@ final class NotePage {
     /** Of the name's length. The bits above are 0 unless it has a {@link KeptRows kept row}. */
     private static final int NAME_BITS = 10;
 
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
     /** Where it is stored. */
     final Key key;
 
     final long firstNumber;
 
+    long lowestVersion = Long.MAX_VALUE;
     long highestVersion;
     /** The highest version in this page and all before it, which ends a search early. */
     long highestSoFar;
+
+    /** The lowest in this page and all after it, by which a search for old notes starts late. */
+    long lowestFromHere = Long.MAX_VALUE;
 
     /** The {@link #layerBit}s of its notes. */
     long layerBits;
@@ -52,91 +60,97 @@ final class NotePage {
     /** A checkpoint may still need what is in its array. */
     boolean lent;
 
-    private ByteBuffer bytes;
+    private byte[] bytes;
+    private int size;
 
     /** An empty page, which starts out in the given array. */
     NotePage(Key key, long firstNumber, byte[] room) {
         this.firstNumber = firstNumber;
         this.key = key;
-        this.bytes = ByteBuffer.wrap(room).order(ByteOrder.LITTLE_ENDIAN);
+        this.bytes = room;
     }
 
     NotePage(Key key, byte[] stored) {
         this.key = key;
-        this.bytes = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN).position(stored.length);
+        this.bytes = stored;
+        this.size = stored.length;
         long first = 0;
         for (int end = end(); end > 0; end = previous(end)) {
-            highestVersion = Math.max(highestVersion, version(end));
-            layerBits |= layerBit(end);
+            include(end);
             first = number(end);
         }
         this.firstNumber = first;
     }
 
     byte[] array() {
-        return bytes.array();
+        return bytes;
     }
 
     int end() {
-        return bytes.position();
+        return size;
     }
 
     int previous(int end) {
-        return end - FIELD_BYTES - (bytes.getChar(end + NAME_BYTES) & ((1 << NAME_BITS) - 1));
+        return end - FIELD_BYTES - (lengthAt(end) & ((1 << NAME_BITS) - 1));
     }
 
     void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
-        reserve(name.bytes().length + FIELD_BYTES)
-                .put(name.bytes())
-                .putLong(number)
-                .putLong(step.version())
-                .putLong(step.origin())
-                .putLong(name.hash())
-                .putLong(step.isDeletion() ? DELETED : step.cell())
-                .putDouble(fromLat)
-                .putDouble(fromLon)
-                .putDouble(step.lat())
-                .putDouble(step.lon())
-                .putChar((char) (name.bytes().length | (keepsRow ? 1 << NAME_BITS : 0)));
-        highestVersion = Math.max(highestVersion, step.version());
-        layerBits |= layerBit(end());
+        int start = reserve(name.bytes().length + FIELD_BYTES);
+        System.arraycopy(name.bytes(), 0, bytes, start, name.bytes().length);
+        LONG.set(bytes, size + NUMBER, number);
+        LONG.set(bytes, size + VERSION, step.version());
+        LONG.set(bytes, size + CELL, step.origin());
+        LONG.set(bytes, size + HASH, name.hash());
+        LONG.set(bytes, size + TO_CELL, step.isDeletion() ? DELETED : step.cell());
+        LONG.set(bytes, size + FROM_LAT, Double.doubleToRawLongBits(fromLat));
+        LONG.set(bytes, size + FROM_LON, Double.doubleToRawLongBits(fromLon));
+        LONG.set(bytes, size + TO_LAT, Double.doubleToRawLongBits(step.lat()));
+        LONG.set(bytes, size + TO_LON, Double.doubleToRawLongBits(step.lon()));
+        CHAR.set(bytes, size + NAME_BYTES, (char) (name.bytes().length | (keepsRow ? 1 << NAME_BITS : 0)));
+        include(size);
     }
 
     void add(NotePage source, int end) {
         int start = source.previous(end);
-        reserve(end - start).put(source.array(), start, end - start);
-        highestVersion = Math.max(highestVersion, source.version(end));
-        layerBits |= layerBit(end());
+        int at = reserve(end - start);
+        System.arraycopy(source.bytes, start, bytes, at, end - start);
+        include(size);
+    }
+
+    private void include(int end) {
+        lowestVersion = Math.min(lowestVersion, version(end));
+        highestVersion = Math.max(highestVersion, version(end));
+        layerBits |= layerBit(end);
     }
 
     long number(int end) {
-        return bytes.getLong(end + NUMBER);
+        return longAt(end + NUMBER);
     }
 
     long version(int end) {
-        return bytes.getLong(end + VERSION);
+        return longAt(end + VERSION);
     }
 
     long hash(int end) {
-        return bytes.getLong(end + HASH);
+        return longAt(end + HASH);
     }
 
     ItemName name(int end) {
-        return new ItemName(Arrays.copyOfRange(array(), previous(end), end - FIELD_BYTES));
+        return new ItemName(Arrays.copyOfRange(bytes, previous(end), end - FIELD_BYTES));
     }
 
     boolean isAt(int end, long cell, ItemName name) {
-        return bytes.getLong(end + HASH) == name.hash()
-                && bytes.getLong(end + CELL) == cell
-                && Arrays.equals(array(), previous(end), end - FIELD_BYTES, name.bytes(), 0, name.bytes().length);
+        return longAt(end + HASH) == name.hash()
+                && longAt(end + CELL) == cell
+                && Arrays.equals(bytes, previous(end), end - FIELD_BYTES, name.bytes(), 0, name.bytes().length);
     }
 
     boolean keepsRow(int end) {
-        return bytes.getChar(end + NAME_BYTES) >>> NAME_BITS != 0;
+        return lengthAt(end) >>> NAME_BITS != 0;
     }
 
     boolean isDeletion(int end) {
-        return bytes.getLong(end + TO_CELL) == DELETED;
+        return longAt(end + TO_CELL) == DELETED;
     }
 
     /** Stands for the layer whose UTF-8 is there. Layers may share a bit. */
@@ -150,41 +164,54 @@ final class NotePage {
 
     long layerBit(int end) {
         int start = previous(end);
-        return layerBit(array(), start + 1, bytes.get(start) & 0xFF);
+        return layerBit(bytes, start + 1, bytes[start] & 0xFF);
     }
 
     boolean endsIn(int end, Area area) {
-        return !isDeletion(end) && area.contains(bytes.getDouble(end + TO_LAT), bytes.getDouble(end + TO_LON));
+        return !isDeletion(end) && area.contains(doubleAt(end + TO_LAT), doubleAt(end + TO_LON));
     }
 
     Key origin(int end) {
-        return new Key(bytes.getLong(end + CELL), bytes.getLong(end + HASH));
+        return new Key(longAt(end + CELL), longAt(end + HASH));
     }
 
     Key destination(int end) {
-        return new Key(bytes.getLong(end + TO_CELL), bytes.getLong(end + HASH));
+        return new Key(longAt(end + TO_CELL), longAt(end + HASH));
     }
 
     Note toWire(int end) {
         int start = previous(end);
         return Note.newBuilder()
-                .setName(ByteString.copyFrom(array(), start, end - FIELD_BYTES - start))
+                .setName(ByteString.copyFrom(bytes, start, end - FIELD_BYTES - start))
                 .setVersion(version(end))
-                .setFromLat(bytes.getDouble(end + FROM_LAT))
-                .setFromLon(bytes.getDouble(end + FROM_LON))
+                .setFromLat(doubleAt(end + FROM_LAT))
+                .setFromLon(doubleAt(end + FROM_LON))
                 .setDeleted(isDeletion(end))
-                .setToLat(bytes.getDouble(end + TO_LAT))
-                .setToLon(bytes.getDouble(end + TO_LON))
-                .setToCell(isDeletion(end) ? 0 : bytes.getLong(end + TO_CELL))
+                .setToLat(doubleAt(end + TO_LAT))
+                .setToLon(doubleAt(end + TO_LON))
+                .setToCell(isDeletion(end) ? 0 : longAt(end + TO_CELL))
                 .build();
     }
 
-    private ByteBuffer reserve(int size) {
+    /** Returns where the room starts. */
+    private int reserve(int more) {
         unsaved = true;
-        if (bytes.remaining() < size) {
-            int capacity = Math.max(end() + size, Math.min(2 * bytes.capacity(), ROOM_BYTES));
-            bytes = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
+        size += more;
+        if (size > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size, Math.min(2 * bytes.length, ROOM_BYTES)));
         }
-        return bytes;
+        return size - more;
+    }
+
+    private long longAt(int at) {
+        return (long) LONG.get(bytes, at);
+    }
+
+    private double doubleAt(int at) {
+        return Double.longBitsToDouble(longAt(at));
+    }
+
+    private int lengthAt(int end) {
+        return (char) CHAR.get(bytes, end + NAME_BYTES);
     }
 }

@@ -44,6 +44,9 @@ final class NoteSeries {
     /** The arrays of the pages last forgotten. New pages outlive young collections, which would have to copy them. */
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
 
+    /** The last of the pages, or null. */
+    private @Nullable NotePage last;
+
     private long bytes;
     private long highestVersion;
 
@@ -70,6 +73,7 @@ final class NoteSeries {
     void load(byte[] row) {
         NotePage page = new NotePage(key, row);
         pages.add(page);
+        last = page;
         grew(page, row.length);
         unsortedVersion = highestVersion;
     }
@@ -82,14 +86,17 @@ final class NoteSeries {
         return bytes + (long) spare.size() * NotePage.ROOM_BYTES + (index == null ? 0 : index.memoryBytes());
     }
 
-    /** The newest note at this key, if its version is at least the given one. */
+    /** The newest note at this key, if its version is at least the given one. None there is newer than {@code most}. */
     @Nullable
-    Note newest(long cell, ItemName name, long version) {
-        if (Math.max(unsortedVersion, highestByBucket[bucket(cell, name)]) < version
-                || indexRulesOut(cell, name, version)) {
+    Note newest(long cell, ItemName name, long version, long most) {
+        if (highestVersion < version || Math.max(unsortedVersion, highestByBucket[bucket(cell, name)]) < version) {
             return null;
         }
-        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
+        int start = lastPageReaching(most);
+        if (indexRulesOut(cell, name, version, start)) {
+            return null;
+        }
+        for (int i = start; i >= 0 && pages.get(i).highestSoFar >= version; i--) {
             NotePage page = pages.get(i);
             for (int end = page.highestVersion < version ? 0 : page.end(); end > 0; end = page.previous(end)) {
                 if (page.version(end) >= version && page.isAt(end, cell, name)) {
@@ -100,8 +107,22 @@ final class NoteSeries {
         return null;
     }
 
-    private boolean indexRulesOut(long cell, ItemName name, long version) {
-        int older = pages.size() - 1 - UNINDEXED_PAGES;
+    /** The last page that has a note up to this version, or -1. */
+    private int lastPageReaching(long version) {
+        int low = version >= highestVersion ? pages.size() : 0;
+        for (int high = pages.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (pages.get(middle).lowestFromHere <= version) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low - 1;
+    }
+
+    private boolean indexRulesOut(long cell, ItemName name, long version, int start) {
+        int older = start - UNINDEXED_PAGES;
         if (older < 0 || pages.get(older).highestSoFar < version) {
             return false;
         }
@@ -113,10 +134,10 @@ final class NoteSeries {
     }
 
     /** Offers the pages that may have a note that is wanted, newest first. */
-    void search(LastNotes last) {
-        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar > last.lowestBar(); i--) {
-            if (pages.get(i).highestVersion > last.lowestBar()) {
-                last.offer(pages.get(i));
+    void search(LastNotes wanted) {
+        for (int i = pages.size() - 1; i >= 0 && pages.get(i).highestSoFar > wanted.lowestBar(); i--) {
+            if (pages.get(i).highestVersion > wanted.lowestBar()) {
+                wanted.offer(pages.get(i));
             }
         }
     }
@@ -173,10 +194,13 @@ final class NoteSeries {
             NotePage rest = newPage(kept.getLast().number());
             kept.reversed().forEach(note -> rest.add(note.page, note.end));
             rest.highestSoFar = rest.highestVersion;
+            rest.lowestFromHere =
+                    Math.min(rest.lowestVersion, pages.isEmpty() ? Long.MAX_VALUE : pages.getFirst().lowestFromHere);
             bytes += rest.end();
             pages.addFirst(rest);
             save(rest, changes);
         }
+        last = pages.isEmpty() ? null : pages.getLast();
         keepRoom(forgotten);
         return highest;
     }
@@ -188,6 +212,7 @@ final class NoteSeries {
     Iterator<Position> dissolve(Changes changes) {
         ArrayDeque<NotePage> rest = new ArrayDeque<>(pages);
         pages.clear();
+        last = null;
         spare.clear();
         index = null;
         return Iterators.concat(Iterators.transform(
@@ -234,18 +259,22 @@ final class NoteSeries {
         return (int) (NoteIndex.hash(cell, name.hash()) >>> (Long.SIZE - BUCKET_BITS));
     }
 
-    private void grew(NotePage last, int added) {
+    private void grew(NotePage page, int added) {
         bytes += added;
-        highestVersion = Math.max(highestVersion, last.highestVersion);
-        last.highestSoFar = highestVersion;
+        highestVersion = Math.max(highestVersion, page.highestVersion);
+        page.highestSoFar = highestVersion;
+        if (page.lowestVersion < page.lowestFromHere) {
+            for (int i = pages.size() - 1; i >= 0 && pages.get(i).lowestFromHere > page.lowestVersion; i--) {
+                pages.get(i).lowestFromHere = page.lowestVersion;
+            }
+        }
         if (index != null) {
-            index.add(last, last.end());
+            index.add(page, page.end());
         }
     }
 
-    /** NoteSeries of one number, which a merge can bring, share a page, so that pages have different names. */
+    /** Notes of one number, which a merge can bring, share a page, so that pages have different names. */
     private NotePage lastPage(long number) {
-        NotePage last = pages.isEmpty() ? null : pages.getLast();
         if (last == null || (last.end() >= NotePage.FULL_BYTES && last.number(last.end()) != number)) {
             last = newPage(number);
             pages.add(last);

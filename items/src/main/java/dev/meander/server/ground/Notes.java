@@ -64,12 +64,12 @@ final class Notes {
         return bytes;
     }
 
-    /** The newest note at this key, if its version is at least the given one. */
+    /** The newest note at this key, if its version is at least the given one. None there is newer than {@code most}. */
     @Nullable
-    Note newest(long cell, ItemName name, long version) {
+    Note newest(long cell, ItemName name, long version, long most) {
         Note newest = null;
         for (int i = 0; i < series.size(); i++) {
-            Note note = series.get(i).newest(cell, name, newest == null ? version : newest.getVersion());
+            Note note = series.get(i).newest(cell, name, newest == null ? version : newest.getVersion(), most);
             newest = note == null ? newest : note;
         }
         return newest;

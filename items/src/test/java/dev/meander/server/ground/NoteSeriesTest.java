@@ -26,7 +26,15 @@ class NoteSeriesTest {
             ItemName name = ItemName.of(new byte[] {'a'}, new byte[] {(byte) random.nextInt('a', 'd')});
             long version = 10_000 + number - random.nextInt(1 << random.nextInt(13));
 
-            Note found = series.newest(cell, name, version);
+            long most = random.nextBoolean()
+                    ? Long.MAX_VALUE
+                    : made.stream()
+                            .filter(note -> note.cell == cell && note.name.equals(name))
+                            .mapToLong(Made::version)
+                            .max()
+                            .orElse(version);
+
+            Note found = series.newest(cell, name, version, most);
 
             assertThat(found == null ? 0 : found.getVersion())
                     .isEqualTo(made.reversed().stream()

@@ -56,9 +56,9 @@ final class HomePage {
                 + Integer.BYTES * slots.length;
     }
 
-    /** Reads the slot where a search for this key starts, and returns something that depends on it. */
-    int touch(long key) {
-        return slots[firstSlot(key)];
+    /** Reads the slot where a search for this key starts and the page's parts, and returns something that depends on them. */
+    long touch(long key) {
+        return slots[firstSlot(key)] + rows.touch() + receipts.touch() + deadlines.earliest();
     }
 
     /** Likewise for the row that the key most likely leads to, and its receipts. */

@@ -18,6 +18,7 @@ final class HomeSlabs {
     private static final int SLAB_BYTES = 1 << SLAB_SHIFT;
 
     private static final int SLAB_OVERHEAD_BYTES = 20;
+    private static final int SLABS_PER_LINE = 8;
     private static final int CELL = 2;
     private static final int VERSION = 10;
     private static final int NAME = 18;
@@ -40,6 +41,15 @@ final class HomeSlabs {
     /** The address after the last row. */
     int end() {
         return end;
+    }
+
+    /** Reads the list of slabs, and returns something that depends on it. */
+    int touch() {
+        int touched = 0;
+        for (int i = 0; i < slabs.length; i += SLABS_PER_LINE) {
+            touched += slabs[i] == null ? 0 : 1;
+        }
+        return touched;
     }
 
     int memoryBytes() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one home in memory. Home keys are hashes, so a directory indexed by their high bits finds a row's page in
@@ -53,20 +54,42 @@ public final class HomeTable {
 
     /** Has the cache misses of these names' searches overlap, rather than come one after another. */
     void prefetch(ItemName[] names) {
-        long touched = 0;
         for (ItemName name : names) {
-            long key = name.homeKey().cell();
-            if (key >= start && key < end) {
-                touched ^= directory[slot(key)].touch(key);
-            }
+            prefetchPage(name);
         }
         for (ItemName name : names) {
-            long key = name.homeKey().cell();
-            if (key >= start && key < end) {
-                touched ^= directory[slot(key)].touchRow(key);
+            prefetchRow(name);
+        }
+    }
+
+    /** The same for names of several homes, each with its table if there is one. */
+    public static void prefetch(@Nullable HomeTable[] tables, ItemName[] names) {
+        for (int i = 0; i < names.length; i++) {
+            HomeTable table = tables[i];
+            if (table != null) {
+                table.prefetchPage(names[i]);
             }
         }
-        sink = touched;
+        for (int i = 0; i < names.length; i++) {
+            HomeTable table = tables[i];
+            if (table != null) {
+                table.prefetchRow(names[i]);
+            }
+        }
+    }
+
+    private void prefetchPage(ItemName name) {
+        long key = name.homeKey().cell();
+        if (key >= start && key < end) {
+            sink ^= directory[slot(key)].touch(key);
+        }
+    }
+
+    private void prefetchRow(ItemName name) {
+        long key = name.homeKey().cell();
+        if (key >= start && key < end) {
+            sink ^= directory[slot(key)].touchRow(key);
+        }
     }
 
     public HomeRow get(ItemName name) {

@@ -57,6 +57,11 @@ final class PageReceipts {
         return heads.length * (Integer.BYTES + FIELDS * Long.BYTES) + itemFieldBytes;
     }
 
+    /** Reads the heads of its arrays, and returns something that depends on them. */
+    int touch() {
+        return heads.length + fields.length;
+    }
+
     /** Reads where this row's receipts would lie, and returns something that depends on it. */
     long touch(int row) {
         return count == 0 ? 0 : heads[start(row)] + version(start(row));

@@ -23,6 +23,7 @@ import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.KeyReceipt;
 import dev.meander.server.home.state.KeyReceipts;
+import dev.meander.server.home.state.HomeTable;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
@@ -31,6 +32,7 @@ import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteRequest;
 import dev.meander.wire.WriteResult;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,8 @@ public final class WriteService {
 
     /** Deletes of expired items that run at once, which each tick tops up. */
     private static final int MAX_EXPIRING = 8192;
+
+    private static final int PREFETCH_WRITES = 16;
 
     private final Services services;
     private final Replicas replicas;
@@ -82,14 +86,19 @@ public final class WriteService {
                 caller.arrivedNanos() + Math.min(hurried ? patienceNanos : Long.MAX_VALUE, replies.dueNanos());
         var terms = new HomeLeader.Terms(grantedLayers(request, caller), deadlineNanos, request.getPaced());
         Map<Integer, Runnable> handBacks = new LinkedHashMap<>();
-        for (int i = 0; i < request.getWritesCount(); i++) {
+        ItemName[] names = new ItemName[request.getWritesCount()];
+        Arrays.setAll(names, i -> ItemName.of(request.getWrites(i).getName()));
+        for (int i = 0; i < names.length; i++) {
+            if (i % PREFETCH_WRITES == 0) {
+                prefetch(names, i, Math.min(names.length, i + PREFETCH_WRITES));
+            }
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
             if (refusal != null) {
                 outcomes.set(i, HomeLeader.failed(refusal));
                 continue;
             }
-            ItemName name = ItemName.of(write.getName());
+            ItemName name = names[i];
             Replica home = replicas.owning(name.homeKey());
             HomeLeader leader = home == null ? null : leaderOf(home);
             if (leader == null) {
@@ -139,6 +148,16 @@ public final class WriteService {
             logged.setKeyDigest(KeyReceipt.digest(name, write));
         }
         return logged.build();
+    }
+
+    /** Has the cache misses of these names' rows overlap. */
+    private void prefetch(ItemName[] names, int from, int to) {
+        @Nullable HomeTable[] tables = new HomeTable[to - from];
+        for (int i = from; i < to; i++) {
+            Replica home = replicas.owning(names[i].homeKey());
+            tables[i - from] = home == null || !home.raft().isLeader() ? null : ((HomeState) home.state()).table();
+        }
+        HomeTable.prefetch(tables, Arrays.copyOfRange(names, from, to));
     }
 
     private static Set<String> grantedLayers(WriteRequest request, Caller caller) {
