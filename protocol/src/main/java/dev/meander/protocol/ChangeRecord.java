@@ -87,7 +87,7 @@ public final class ChangeRecord {
                 return record;
             }
         }
-        throw new IllegalArgumentException("a step is cut short, or is of a later release");
+        throw new IllegalArgumentException("a change is cut short, or is of a later release");
     }
 
     /** With an array of its own. {@link #with} gives it the rest. */
@@ -151,6 +151,28 @@ public final class ChangeRecord {
             LONG.set(bytes, NUMBER_AT, number);
         }
         return this;
+    }
+
+    /** A copy of one that a write has asked for, with what its home has decided. */
+    public ChangeRecord decided(int moreFlags, long version, long cell, long origin, long base) {
+        byte[] own = Arrays.copyOfRange(bytes, at, end);
+        INT.set(own, FLAGS_AT, (int) INT.get(own, FLAGS_AT) | moreFlags);
+        Rows.putVersion(own, rowAt - at, version);
+        ChangeRecord decided = new ChangeRecord(own, 0);
+        decided.name = name;
+        return decided.with(cell, origin, base);
+    }
+
+    /** Of one that a write has asked for. A patch that is no longer one puts just what it has. */
+    public ChangeRecord withAttributes(ByteString attributes, boolean staysPatch) {
+        return of(
+                staysPatch ? flags : flags & ~PATCH_FLAGS,
+                name(),
+                lat(),
+                lon(),
+                version(),
+                slice(valueAt(), attributesAt()),
+                attributes);
     }
 
     /** The step that follows when the change has arrived, and its origin is in another range. */
@@ -239,6 +261,10 @@ public final class ChangeRecord {
         return has(PATCH);
     }
 
+    public boolean keepsPosition() {
+        return has(KEEPS_POSITION);
+    }
+
     public boolean isCheck() {
         return has(CHECK);
     }
@@ -302,6 +328,10 @@ public final class ChangeRecord {
         return Rows.lon(bytes, rowAt);
     }
 
+    public ByteString attributes() {
+        return slice(attributesAt(), end);
+    }
+
     /** Of a check. */
     public ByteString conditions() {
         return slice(valueAt(), attributesAt());
@@ -310,11 +340,6 @@ public final class ChangeRecord {
     /** 0 unless it is {@linkplain PackedItems packed}. */
     public int itemCount() {
         return has(PACKED) ? (int) number() : 0;
-    }
-
-    /** Of a packed one. */
-    ByteString items() {
-        return slice(attributesAt(), end);
     }
 
     /** It has the row from {@link #rowAt} to {@link #end}, and is not to be changed. */

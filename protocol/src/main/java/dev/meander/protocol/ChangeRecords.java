@@ -74,7 +74,7 @@ public final class ChangeRecords {
                 continue;
             }
             long version = step.version();
-            for (PackedItems item = new PackedItems(step.items()); item.next(); ) {
+            for (PackedItems item = new PackedItems(step.attributes()); item.next(); ) {
                 unpacked.add(item.arrival(version++));
             }
         }

@@ -10,6 +10,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.Counters;
 import dev.meander.server.home.state.HomeState;
 import dev.meander.server.home.state.HomeState.Decision;
@@ -166,6 +167,11 @@ public final class ApplyBenchmark {
             }
         }
         home.writes.forEach(write -> batch.addWrites(write).addCells(Geo.cell(write.getLat(), write.getLon())));
+        if (version >= 5) {
+            batch.setRecords(WriteRecords.join(WriteRecords.of(batch.build())))
+                    .clearWrites()
+                    .clearCells();
+        }
         home.done.clear();
         home.writes.clear();
         home.items.clear();

@@ -6,6 +6,7 @@ import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.LayerCuts;
 import dev.meander.storage.Disk;
@@ -70,9 +71,9 @@ final class HomeDeletionCheck implements Disk.RowReader {
     private static Set<ItemName> written(CopySource copySource, ReplicaRecord home) {
         Set<ItemName> written = new HashSet<>();
         for (Command command : new Tail(home, copySource::record).commands()) {
-            command.getHome().getWritesList().stream()
-                    .filter(write -> !write.getDelete())
-                    .forEach(write -> written.add(ItemName.of(write.getName())));
+            WriteRecords.of(command.getHome()).stream()
+                    .filter(write -> write.change().arrives())
+                    .forEach(write -> written.add(write.name()));
             written.addAll(PackedItems.names(command.getHome().getInsert().getItems()));
             command.getHome().getMend().getRowsList().forEach(row -> written.add(ItemName.of(row.getName())));
         }

@@ -8,6 +8,8 @@ import dev.meander.geo.SpanSet;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.KeySegment;
 import dev.meander.storage.Disk;
@@ -17,7 +19,6 @@ import dev.meander.wire.HomeBatch;
 import dev.meander.wire.RecoveryReply;
 import dev.meander.wire.RecoveryRequest;
 import dev.meander.wire.ReplicaRecord;
-import dev.meander.wire.Write;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,9 @@ final class HomeTraces implements Disk.RowReader {
         addArrivals(home.getMeta().getPendingList());
         for (Command command : tail.commands()) {
             HomeBatch batch = command.getHome();
-            for (int i = 0; i < batch.getWritesCount(); i++) {
-                Write write = batch.getWrites(i);
-                if (!write.getDelete() && !write.getPatch().getKeepPosition()) {
-                    add(ItemName.of(write.getName()), batch.getCells(i), batch.getClock());
+            for (WriteRecord write : WriteRecords.of(batch)) {
+                if (write.change().arrives() && !write.change().keepsPosition()) {
+                    add(write.name(), write.change().cell(), batch.getClock());
                 }
             }
             ByteString items = batch.getInsert().getItems();

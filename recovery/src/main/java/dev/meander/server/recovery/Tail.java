@@ -3,6 +3,7 @@ package dev.meander.server.recovery;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.PackedItems;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.range.state.Commands;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -137,7 +138,8 @@ final class Tail {
         Set<ByteString> names = new HashSet<>();
         for (Command command : commands) {
             command.getSteps().getStepsList().forEach(step -> names.add(step.getName()));
-            command.getHome().getWritesList().forEach(write -> names.add(write.getName()));
+            WriteRecords.of(command.getHome())
+                    .forEach(write -> names.add(write.name().toWire()));
             PackedItems.names(command.getHome().getInsert().getItems()).forEach(name -> names.add(name.toWire()));
             command.getHome().getMend().getRowsList().forEach(row -> names.add(row.getName()));
         }

@@ -84,14 +84,16 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
 
     public byte[] encode() {
         int size = FIXED_BYTES + (deadline == 0 ? 0 : 1 + Long.BYTES);
-        for (Receipt receipt : receipts) {
+        for (int i = 0; i < receipts.size(); i++) {
+            Receipt receipt = receipts.get(i);
             size += receipt.bytes();
         }
         ByteBuffer bytes = ByteBuffer.allocate(size).putLong(cell).putLong(version);
         if (deadline != 0) {
             bytes.put(DEADLINE).putLong(deadline);
         }
-        for (Receipt receipt : receipts) {
+        for (int i = 0; i < receipts.size(); i++) {
+            Receipt receipt = receipts.get(i);
             bytes.put((byte) ((receipt.existed ? EXISTED : 0)
                             | (receipt.conflict ? CONFLICT : 0)
                             | (receipt.fields.isEmpty() ? 0 : WITH_FIELDS)))
@@ -120,7 +122,8 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     /** That of its last change, be it only to a receipt. */
     long newestVersion() {
         long newest = version;
-        for (Receipt receipt : receipts) {
+        for (int i = 0; i < receipts.size(); i++) {
+            Receipt receipt = receipts.get(i);
             newest = Math.max(newest, receipt.version);
         }
         return newest;
@@ -139,7 +142,8 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
 
     @Nullable
     Receipt receiptOf(long client, long forgotten) {
-        for (Receipt receipt : receipts) {
+        for (int i = 0; i < receipts.size(); i++) {
+            Receipt receipt = receipts.get(i);
             if (receipt.client == client && receipt.outlasts(forgotten)) {
                 return receipt;
             }
@@ -157,7 +161,8 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
     /** The receipts that have not expired, with {@code newest}, if given, in place of its client's last. */
     List<Receipt> liveReceipts(long forgotten, @Nullable Receipt newest) {
         List<Receipt> live = new ArrayList<>(receipts.size() + 1);
-        for (Receipt receipt : receipts) {
+        for (int i = 0; i < receipts.size(); i++) {
+            Receipt receipt = receipts.get(i);
             if (receipt.outlasts(forgotten) && (newest == null || receipt.client != newest.client)) {
                 live.add(receipt);
             }

@@ -11,6 +11,8 @@ import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.PackedItems;
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.server.range.state.RangeState;
@@ -31,7 +33,6 @@ import dev.meander.wire.InsertReceipt;
 import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
-import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -235,9 +236,9 @@ public final class HomeState implements RangeState {
     }
 
     /** Whether this very write has been applied to the row, so that this is its client's retry. */
-    public boolean hasReceipt(HomeRow row, Write write) {
-        Receipt last = row.receiptOf(write.getClient(), forgotten);
-        return last != null && last.stamp() == write.getStamp();
+    public boolean hasReceipt(HomeRow row, WriteRecord write) {
+        Receipt last = row.receiptOf(write.client(), forgotten);
+        return last != null && last.stamp() == write.stamp();
     }
 
     public KeyReceipts keys() {
@@ -332,7 +333,7 @@ public final class HomeState implements RangeState {
     private List<ItemName> namesToRead(HomeBatch batch) {
         List<ItemName> names = PackedItems.names(batch.getInsert().getItems());
         if (!batch.getFresh()) {
-            batch.getWritesList().forEach(write -> names.add(ItemName.of(write.getName())));
+            WriteRecords.of(batch).forEach(write -> names.add(write.name()));
         }
         for (Place again : batch.getAgainList()) {
             Pending change = pending.get(again.getVersion());
@@ -381,15 +382,17 @@ public final class HomeState implements RangeState {
             mend(batch.getMend(), changes);
         }
         int again = batch.getAgainCount();
-        Decision[] decisions = new Decision[again + batch.getWritesCount()];
+        List<WriteRecord> writes = WriteRecords.of(batch);
+        Decision[] decisions = new Decision[again + writes.size()];
         for (int i = 0; i < again; i++) {
             decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
         }
-        ItemName[] names = new ItemName[batch.getWritesCount()];
-        Arrays.setAll(names, i -> ItemName.of(batch.getWrites(i).getName()));
+        ItemName[] names = new ItemName[writes.size()];
+        Arrays.setAll(names, i -> writes.get(i).name());
         table().prefetch(names);
         for (int i = 0; i < names.length; i++) {
-            decisions[again + i] = span.contains(names[i].homeKey()) ? decide(names[i], batch, i, changes) : MISROUTED;
+            decisions[again + i] =
+                    span.contains(names[i].homeKey()) ? decide(names[i], writes.get(i), batch, changes) : MISROUTED;
         }
         return decisions;
     }
@@ -446,9 +449,7 @@ public final class HomeState implements RangeState {
         rows.changedBefore(highestVersion);
     }
 
-    private Decision decide(ItemName name, HomeBatch batch, int index, Changes changes) {
-        Write write = batch.getWrites(index);
-        long cell = batch.getCells(index);
+    private Decision decide(ItemName name, WriteRecord write, HomeBatch batch, Changes changes) {
         checkState(batch.getFresh() || rows.knows(name), "a row is not in memory");
         HomeRow row = table().get(name);
         if (!batch.getFresh() && pending.of(name, row) != null) {
@@ -457,7 +458,7 @@ public final class HomeState implements RangeState {
         if (cuts.closing(name) != null) {
             return refusal(LayerCuts.closed(name));
         }
-        if (write.getClient() == 0) {
+        if (write.client() == 0) {
             boolean due = row.deadline() != 0 && row.deadline() <= batch.getExpiredMs();
             if (!due) {
                 return NOT_DUE;
@@ -466,69 +467,71 @@ public final class HomeState implements RangeState {
             List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, null), write, false, batch);
             return change(name, row, write, new HomeRow(HomeRow.NOWHERE, version, receipts), batch, changes);
         }
-        Receipt last = row.receiptOf(write.getClient(), forgotten);
-        if (last != null && last.stamp() == write.getStamp()) {
+        Receipt last = row.receiptOf(write.client(), forgotten);
+        if (last != null && last.stamp() == write.stamp()) {
             return new Decision(result(last), null, last.existed(), true);
         }
         // A receipt lasts until its stamp is forgotten, so any write whose receipt has expired fails the second test.
-        if ((last != null && write.getStamp() < last.stamp())
-                || write.getStamp() < forgotten
-                || (write.getStampedAt() != 0 && write.getStampedAt() < forgotten)) {
+        if ((last != null && write.stamp() < last.stamp())
+                || write.stamp() < forgotten
+                || (write.stampedAt() != 0 && write.stampedAt() < forgotten)) {
             return STALE;
         }
-        if (cuts.outdates(name, write.getStamp())) {
-            return cuts.voids(name, write.getStamp()) ? VOIDED : STALE;
+        if (cuts.outdates(name, write.stamp())) {
+            return cuts.voids(name, write.stamp()) ? VOIDED : STALE;
         }
-        if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.getClient()) >= MAX_RECEIPTS_AHEAD) {
+        if (isAhead(write, batch.getClock()) && row.receiptsAhead(forgotten, write.client()) >= MAX_RECEIPTS_AHEAD) {
             return CROWDED;
         }
-        Failure fenced = fence.admit(name, write);
+        Failure fenced = fence.admit(name, write.restore());
         if (fenced != null) {
             return refusal(fenced);
         }
         boolean exists = isItem(name, row);
-        long inspected = batch.getInspectedCount() == 0 ? 0 : batch.getInspected(index);
-        if (inspected != 0 && (!exists || row.version() != inspected)) {
+        if (write.inspected() != 0 && (!exists || row.version() != write.inspected())) {
             return OVERTAKEN;
         }
-        boolean conflict = write.getUnmet()
-                || (write.getIfAbsent() && exists)
-                || (needsItem(write) && !exists)
-                || (write.getIfVersion() != 0 && (!exists || row.version() != write.getIfVersion()));
+        boolean conflict = write.isUnmet()
+                || (write.ifAbsent() && exists)
+                || (write.needsItem() && !exists)
+                || (write.ifVersion() != 0 && (!exists || row.version() != write.ifVersion()));
         if (!conflict
                 && WriteFence.hasWaited(write, batch.getClock())
-                && !(write.getOnlyAdds() && exists)
+                && !(write.onlyAdds() && exists)
                 && (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write))) {
-            return refusal(write.getFence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
+            return refusal(write.fence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
-        highestVersion += Integer.toUnsignedLong(write.getFolded());
+        highestVersion += write.folded();
         long version = nextVersion(leastVersion(write, batch.getClock()));
         if (!conflict) {
-            layerFences.saved(name.layer(), write.getCaller(), write.getCaller() == 0 ? version : write.getBegan());
+            layerFences.saved(name.layer(), write.caller(), write.caller() == 0 ? version : write.began());
         }
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt =
-                new Receipt(write.getClient(), write.getStamp(), version, exists, conflict, write.getFieldsAfter());
-        if (!write.getKeyDigest().isEmpty()) {
-            keys.add(write.getKeyDigest(), receipt, changes);
+                new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
+        if (!write.keyDigest().isEmpty()) {
+            keys.add(write.keyDigest(), receipt, changes);
         }
         List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, receipt), write, !conflict, batch);
-        if (conflict || (write.getDelete() && !row.exists()) || (write.getRestore() != 0 && exists)) {
+        if (conflict || (write.change().isDeletion() && !row.exists()) || (write.restore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, exists, false);
         }
-        long to = write.getDelete() ? HomeRow.NOWHERE : write.getPatch().getKeepPosition() ? row.cell() : cell;
-        long deadline = write.getDelete()
+        long to = write.change().isDeletion()
+                ? HomeRow.NOWHERE
+                : write.change().keepsPosition() ? row.cell() : write.change().cell();
+        long deadline = write.change().isDeletion()
                 ? 0
-                : write.getTtlMs() > 0
-                        ? batch.getLatestMs() + write.getTtlMs()
-                        : write.hasPatch() && exists ? row.deadline() : 0;
+                : write.ttlMillis() > 0
+                        ? batch.getLatestMs() + write.ttlMillis()
+                        : write.change().isPatch() && exists ? row.deadline() : 0;
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch, changes);
     }
 
     /** With the row's next mark, if the write names a caller. One that saves nothing of its caller's leaves the fence as it is. */
-    private List<Receipt> marked(HomeRow row, List<Receipt> receipts, Write write, boolean saves, HomeBatch batch) {
-        if (write.getCaller() == 0) {
+    private List<Receipt> marked(
+            HomeRow row, List<Receipt> receipts, WriteRecord write, boolean saves, HomeBatch batch) {
+        if (write.caller() == 0) {
             return receipts;
         }
         WriteFence before = WriteFence.of(row, forgotten);
@@ -547,22 +550,19 @@ public final class HomeState implements RangeState {
         if (request.getStamp() < forgotten) {
             return Insertion.failed(STALE.result().getFailure());
         }
-        Write common = Write.newBuilder()
-                .setStamp(request.getStamp())
-                .setRestore(request.getRestore())
-                .build();
-        Insertion insertion = Insertion.of(request, nextVersion(leastVersion(common, clock)), table(), (name, row) -> {
-            boolean taken = span.contains(name.homeKey())
-                    && hasNoTraceOf(name)
-                    && cuts.admitsInsert(name, request.getStamp())
-                    && fence.admit(name, common) == null;
-            if (taken) {
-                highestVersion = row.version();
-                layerFences.saved(name.layer(), 0, highestVersion);
-                store(name, HomeRow.ABSENT, row, changes);
-            }
-            return taken;
-        });
+        Insertion insertion =
+                Insertion.of(request, nextVersion(Math.max(clock, request.getStamp() + 1)), table(), (name, row) -> {
+                    boolean taken = span.contains(name.homeKey())
+                            && hasNoTraceOf(name)
+                            && cuts.admitsInsert(name, request.getStamp())
+                            && fence.admit(name, request.getRestore()) == null;
+                    if (taken) {
+                        highestVersion = row.version();
+                        layerFences.saved(name.layer(), 0, highestVersion);
+                        store(name, HomeRow.ABSENT, row, changes);
+                    }
+                    return taken;
+                });
         insertion.pending().forEach(change -> pending.add(new Pending(ChangeRecord.of(change))));
         inserts.add(insertion.receipt());
         return insertion;
@@ -576,12 +576,12 @@ public final class HomeState implements RangeState {
     }
 
     /** A version is above its write's stamp, unless that would take it ahead of the clock. */
-    public static long leastVersion(Write write, long clock) {
-        return isAhead(write, clock) ? clock : Math.max(clock, write.getStamp() + 1);
+    public static long leastVersion(WriteRecord write, long clock) {
+        return isAhead(write, clock) ? clock : Math.max(clock, write.stamp() + 1);
     }
 
-    static boolean isAhead(Write write, long clock) {
-        return write.getOutranksDoubt() && !VersionClock.admitsStamp(write.getStamp(), clock);
+    static boolean isAhead(WriteRecord write, long clock) {
+        return write.outranksDoubt() && !VersionClock.admitsStamp(write.stamp(), clock);
     }
 
     /** The row of a dropped item still says where the ground may have it, so a write departs from there. */
@@ -595,43 +595,36 @@ public final class HomeState implements RangeState {
         return last != null && last.stamp() == stamp;
     }
 
-    private static boolean needsItem(Write write) {
-        return write.getIfPresent()
-                || (!write.getWhere().isEmpty() && !write.getPatch().getUpsert())
-                || (write.hasPatch() && !write.getPatch().getOrInsert());
-    }
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
-    private Decision change(ItemName name, HomeRow old, Write write, HomeRow row, HomeBatch batch, Changes changes) {
+    private Decision change(
+            ItemName name, HomeRow old, WriteRecord write, HomeRow row, HomeBatch batch, Changes changes) {
         boolean existed = isItem(name, old);
         boolean leaves = old.exists() && old.cell() != row.cell();
-        int flags = (write.getBackground() ? ChangeRecord.BACKGROUND : 0) | (leaves ? ChangeRecord.HAS_ORIGIN : 0);
-        long origin = leaves ? old.cell() : 0;
-        ChangeRecord change;
-        if (write.getDelete()) {
+        ChangeRecord asked = write.change();
+        int flags = leaves ? ChangeRecord.HAS_ORIGIN : 0;
+        if (asked.isDeletion()) {
             // A home has a time only from version 3 on.
-            boolean expired = write.getClient() == 0 && time.getClocksCount() > 0;
-            flags |= ChangeRecord.DELETED | (expired ? ChangeRecord.EXPIRED : 0);
-            change = ChangeRecord.of(flags, name, 0, 0, row.version(), ByteString.EMPTY, ByteString.EMPTY)
-                    .with(0, origin, 0);
+            flags |= write.client() == 0 && time.getClocksCount() > 0 ? ChangeRecord.EXPIRED : 0;
         } else {
-            ByteString attributes = write.getAttributes();
-            flags |= ChangeRecord.ARRIVES | (old.exists() ? 0 : ChangeRecord.FRESH);
-            if (write.hasPatch() && existed) {
-                flags |= ChangeRecord.PATCH
-                        | (write.getPatch().getKeepPosition() ? ChangeRecord.KEEPS_POSITION : 0)
-                        | (write.getPatch().getKeepValue() ? ChangeRecord.KEEPS_VALUE : 0);
-            } else if (write.hasPatch()) {
-                attributes = ByteString.copyFrom(Attributes.merge(Attributes.NONE, attributes.toByteArray()));
+            flags |= old.exists() ? 0 : ChangeRecord.FRESH;
+            if (asked.isPatch() && !existed) {
+                asked = asked.withAttributes(
+                        ByteString.copyFrom(Attributes.merge(
+                                Attributes.NONE, asked.attributes().toByteArray())),
+                        false);
             }
-            if (write.getTtlMs() > 0 || (batch.getRestatesDeadlines() && row.deadline() != 0)) {
-                attributes = Attributes.withDeadline(attributes, row.deadline() + time.getSkewMs());
+            if (write.ttlMillis() > 0 || (batch.getRestatesDeadlines() && row.deadline() != 0)) {
+                asked = asked.withAttributes(
+                        Attributes.withDeadline(asked.attributes(), row.deadline() + time.getSkewMs()), true);
             }
-            change = ChangeRecord.of(
-                            flags, name, write.getLat(), write.getLon(), row.version(), write.getValue(), attributes)
-                    .with(row.cell(), origin, batch.getNamesBases() ? old.version() : 0);
         }
-        Pending logged = new Pending(change);
+        Pending logged = new Pending(asked.decided(
+                flags,
+                row.version(),
+                row.exists() ? row.cell() : 0,
+                leaves ? old.cell() : 0,
+                batch.getNamesBases() ? old.version() : 0));
         pending.add(logged);
         store(name, old, row, changes);
         return new Decision(null, logged, existed, false);

@@ -8,12 +8,12 @@ import dev.meander.protocol.Clocks;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Drop;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
-import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -244,11 +244,11 @@ public final class LayerCuts {
     }
 
     /** Whether another caller has asked for a drop of the layer after the write's fence. See {@link WriteFence}. */
-    boolean overtakes(ItemName name, Write write) {
+    boolean overtakes(ItemName name, WriteRecord write) {
         return !byLayer.isEmpty()
                 && byLayer.get(name.layer()).stream()
                         .map(Cut::getDrop)
-                        .anyMatch(drop -> drop.getStamp() > write.getFence() && drop.getCaller() != write.getCaller());
+                        .anyMatch(drop -> drop.getStamp() > write.fence() && drop.getCaller() != write.caller());
     }
 
     /** Whether no drop stands against a bulk insert of this stamp. */

@@ -1,10 +1,10 @@
 package dev.meander.server.home.state;
 
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ReceiptCount;
-import dev.meander.wire.Write;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,14 +84,14 @@ public final class ReceiptLedger {
     }
 
     /** For a write whose sums are resolved. Its receipt takes the place of its client's last, so a repeat adds nothing. */
-    public Growth growth(HomeRow row, Write write, long clock) {
-        Receipt last = row.receiptOf(write.getClient(), forgotten);
-        if (write.getClient() == 0 || (last != null && write.getStamp() <= last.stamp())) {
+    public Growth growth(HomeRow row, WriteRecord write, long clock) {
+        Receipt last = row.receiptOf(write.client(), forgotten);
+        if (write.client() == 0 || (last != null && write.stamp() <= last.stamp())) {
             return Growth.NONE;
         }
         boolean isAhead = HomeState.isAhead(write, clock);
-        int more = Receipt.bytesWith(write.getFieldsAfter())
-                - (last != null && last.isAhead() == isAhead ? last.bytes() : 0);
+        int more =
+                Receipt.bytesWith(write.fieldsAfter()) - (last != null && last.isAhead() == isAhead ? last.bytes() : 0);
         int before = ordinaryBytes(row);
         if (more <= 0 || (!isAhead && before + more <= BULKY_BYTES)) {
             return Growth.NONE;
@@ -107,7 +107,8 @@ public final class ReceiptLedger {
     private void count(ItemName name, HomeRow row, long sign) {
         Tally bulky =
                 ordinaryBytes(row) > BULKY_BYTES ? bulkyByLayer.computeIfAbsent(name.layer(), _ -> new Tally()) : null;
-        for (Receipt receipt : row.receipts()) {
+        for (int i = 0; i < row.receipts().size(); i++) {
+            Receipt receipt = row.receipts().get(i);
             long period = Receipt.lapse(receipt.stamp(), receipt.version()) >> PERIOD_BITS;
             if (receipt.isAhead() && receipt.outlasts(forgotten)) {
                 ahead.add(period, sign * receipt.bytes());
@@ -120,7 +121,8 @@ public final class ReceiptLedger {
 
     private int ordinaryBytes(HomeRow row) {
         int bytes = 0;
-        for (Receipt receipt : row.receipts()) {
+        for (int i = 0; i < row.receipts().size(); i++) {
+            Receipt receipt = row.receipts().get(i);
             bytes += !receipt.isAhead() && receipt.outlasts(forgotten) ? receipt.bytes() : 0;
         }
         return bytes;

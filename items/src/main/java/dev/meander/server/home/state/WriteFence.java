@@ -1,9 +1,9 @@
 package dev.meander.server.home.state;
 
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.server.home.state.HomeRow.Receipt;
 import dev.meander.wire.Failure;
-import dev.meander.wire.Write;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,18 +56,18 @@ record WriteFence(long caller, long began) {
     }
 
     /** Versions may run ahead of the clock, so without this test they would stop a write that has only just come. */
-    static boolean hasWaited(Write write, long clock) {
-        return write.getFence() != 0 && write.getFence() < clock;
+    static boolean hasWaited(WriteRecord write, long clock) {
+        return write.fence() != 0 && write.fence() < clock;
     }
 
-    boolean stops(Write write) {
-        return began > write.getFence() && caller != write.getCaller();
+    boolean stops(WriteRecord write) {
+        return began > write.fence() && caller != write.caller();
     }
 
     /** Once the write is saved. */
-    WriteFence after(Write write, long clock) {
+    WriteFence after(WriteRecord write, long clock) {
         boolean passed = !hasWaited(write, clock) || !stops(write);
-        return new WriteFence(passed ? write.getCaller() : 0, Math.max(began, write.getBegan()));
+        return new WriteFence(passed ? write.caller() : 0, Math.max(began, write.began()));
     }
 
     /** These receipts with this as their mark. Its version must be above all others of the row. */

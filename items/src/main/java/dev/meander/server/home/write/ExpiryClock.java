@@ -1,12 +1,12 @@
 package dev.meander.server.home.write;
 
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.ClusterTime;
 import dev.meander.server.home.state.Skew;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.HomeTime;
-import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -147,12 +147,12 @@ final class ExpiryClock {
                                 .equals(proposed));
     }
 
-    /** Completes an entry that has its writes. All must pass here, so that no time is logged before the clocks that gave it. */
-    void addTo(HomeBatch.Builder batch) {
+    /** Completes an entry that has these writes. All must pass here, so that no time is logged before the clocks that gave it. */
+    void addTo(HomeBatch.Builder batch, List<WriteRecord> writes) {
         long longest = 0;
-        for (Write write : batch.getWritesList()) {
-            longest = Math.max(longest, write.getTtlMs());
-            if (write.getClient() == 0) {
+        for (WriteRecord write : writes) {
+            longest = Math.max(longest, write.ttlMillis());
+            if (write.client() == 0) {
                 batch.setExpiredMs(expiredMillis());
             }
         }

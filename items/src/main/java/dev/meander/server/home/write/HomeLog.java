@@ -9,6 +9,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Protocol;
+import dev.meander.protocol.WriteRecord;
+import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.Overload;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.state.HomeRow;
@@ -22,7 +24,6 @@ import dev.meander.wire.Command;
 import dev.meander.wire.Failure;
 import dev.meander.wire.HomeBatch;
 import dev.meander.wire.InsertRequest;
-import dev.meander.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,7 +84,7 @@ final class HomeLog {
     }
 
     void add(ItemWrite itemWrite) {
-        Write write = itemWrite.write();
+        WriteRecord write = itemWrite.record();
         Failure unfit = RestoreFence.whyNotLogged(itemWrite.name, write, home.state(), home.services);
         unfit = unfit != null ? unfit : itemWrite.reserveReceipt();
         if (unfit != null) {
@@ -91,16 +92,16 @@ final class HomeLog {
             return;
         }
         long version = Math.max(
-                nextVersion() + write.getFolded(),
+                nextVersion() + write.folded(),
                 HomeState.leastVersion(write, home.services.clock().now()));
-        if (write.getFolded() > 0 && !home.services.clock().admitsVersion(version)) {
+        if (write.folded() > 0 && !home.services.clock().admitsVersion(version)) {
             itemWrite.refuseSoon(outOfVersions());
             return;
         }
         highestVersion = version;
         toLogNanos = toLog.isEmpty() ? home.services.loop().nanos() : toLogNanos;
         toLog.add(itemWrite);
-        toLogBytes += itemWrite.write().getSerializedSize();
+        toLogBytes += write.size();
         if (toLogBytes > MAX_BATCH_BYTES) {
             flush();
         } else {
@@ -217,27 +218,34 @@ final class HomeLog {
         batch.setFresh(Iterables.all(writes, itemWrite -> itemWrite.fresh));
         batch.setNamesBases(true);
         batch.setRestatesDeadlines(home.state().hasExpiring());
+        List<WriteRecord> records = new ArrayList<>(writes.size());
         for (ItemWrite itemWrite : writes) {
-            batch.addWrites(itemWrite.propose()).addCells(itemWrite.cell);
-            if (!itemWrite.write().getBackground()) {
+            records.add(itemWrite.propose());
+            if (!records.getLast().change().isBackground()) {
                 leadership.recordWrite(itemWrite.name.homeKey());
             }
         }
-        if (Iterables.any(writes, itemWrite -> itemWrite.inspected != 0)) {
-            writes.forEach(itemWrite -> batch.addInspected(itemWrite.inspected));
+        if (isFlat()) {
+            batch.setRecords(WriteRecords.join(records));
+        } else {
+            writes.forEach(
+                    each -> batch.addWrites(each.write()).addCells(each.cell).addInspected(each.inspected));
         }
-        home.time.addTo(batch);
+        home.time.addTo(batch, records);
         home.keyed.addTo(batch);
         proposed.add(new Entry(writes.size(), writes.isEmpty() ? proposedNanos : toLogNanos));
         propose(batch, result -> logged(again, writes, (Decision[]) result));
     }
 
+    private boolean isFlat() {
+        return home.services.version().current() >= Protocol.SINCE_0_7;
+    }
+
     private HomeBatch.Builder newBatch() {
         HomeBatch.Builder batch =
                 HomeBatch.newBuilder().setClock(home.services.clock().now()).addAllDonePacked(donePacked);
-        boolean flat = home.services.version().current() >= Protocol.SINCE_0_7;
         for (int i = 0; i < doneCount; i++) {
-            if (flat) {
+            if (isFlat()) {
                 batch.addDoneVersions(done[i]);
             } else {
                 batch.addDoneBuilder().setVersion(done[i]);

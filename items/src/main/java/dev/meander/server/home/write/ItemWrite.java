@@ -16,6 +16,7 @@ import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.TooLargeException;
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.home.admission.Window;
@@ -54,6 +55,9 @@ final class ItemWrite implements GroundCaller.Sender {
     private @Nullable ArrayDeque<Request> queued;
     /** Null when nobody waits for the outcome. */
     private @Nullable Request request;
+
+    /** The write as it is to be logged, from when that is known until it is proposed. */
+    private @Nullable WriteRecord record;
 
     /** Null until it is logged. */
     private @Nullable Pending pending;
@@ -222,11 +226,7 @@ final class ItemWrite implements GroundCaller.Sender {
     private void log(ByteString attributes) {
         if (!unmet && !write().getPatch().getAdd().isEmpty()) {
             try {
-                request = new Request(
-                        name,
-                        Increments.resolve(write(), attributes),
-                        terms(),
-                        requireNonNull(request).reply());
+                rewrite(Increments.resolve(write(), attributes));
             } catch (IllegalArgumentException e) {
                 unmet = true;
                 objection = e instanceof TooLargeException
@@ -234,7 +234,18 @@ final class ItemWrite implements GroundCaller.Sender {
                         : Wire.failure(Failure.Code.CONFLICT, String.valueOf(e.getMessage()));
             }
         }
+        if (unmet) {
+            // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
+            Write.Builder ruledOut = write().toBuilder().setUnmet(true).clearValue();
+if (TOO_MANY_FIELDS.equals(objection) && !ruledOut.getKeyDigest().isEmpty()) { ruledOut.setKeyDigest(KeyReceipt.withTooManyFields(ruledOut.getKeyDigest())); }
+rewrite(ruledOut.build());
+        }
+        record = WriteRecord.of(write(), name, cell, inspected);
         home.log.add(this);
+    }
+
+    private void rewrite(Write write) {
+        request = new Request(name, write, terms(), requireNonNull(request).reply());
     }
 
     private void goOn(@Nullable Failure refusal, Runnable next) {
@@ -310,26 +321,21 @@ final class ItemWrite implements GroundCaller.Sender {
     /** Until the write ends. Says why not, if there is no room. */
     @Nullable
     Failure reserveReceipt() {
-        Growth growth =
-                home.state().ledger().growth(row, write(), home.services.clock().now());
+        Growth growth = home.state()
+                .ledger()
+                .growth(row, record(), home.services.clock().now());
         Failure refusal = home.receipts.reserve(name.layer(), terms().granted(), growth);
         reserved = refusal == null ? growth : Growth.NONE;
         return refusal != null ? refusal : home.keyed.reserve(name.layer(), terms().granted(), write(), row);
     }
 
     /** The write goes into an entry, and from then on may take effect. */
-    Write propose() {
+    WriteRecord propose() {
         passed(ServerStage.HOME_QUEUE);
-        proposed = true;
-        // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
-        if (!unmet) {
-            return write();
-        }
-        Write.Builder ruledOut = write().toBuilder().setUnmet(true).clearValue();
-        if (TOO_MANY_FIELDS.equals(objection) && !ruledOut.getKeyDigest().isEmpty()) {
-            ruledOut.setKeyDigest(KeyReceipt.withTooManyFields(ruledOut.getKeyDigest()));
-        }
-        return ruledOut.build();
+        proposed = true; WriteRecord logged = record(); record = null; return logged; }
+
+    WriteRecord record() {
+        return requireNonNull(record);
     }
 
     private HomeLeader.Terms terms() {
@@ -485,6 +491,7 @@ final class ItemWrite implements GroundCaller.Sender {
         reserved = Growth.NONE;
         Request answered = request;
         request = null;
+        record = null;
         if (answered != null) {
             answered.reply().accept(result);
         }

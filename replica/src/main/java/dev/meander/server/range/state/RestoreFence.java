@@ -3,11 +3,11 @@ package dev.meander.server.range.state;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
+import dev.meander.protocol.WriteRecord;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RestoreStep;
-import dev.meander.wire.Write;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +47,13 @@ public final class RestoreFence {
     }
 
     /** Why the write must not be logged in this home, or null. A restore needs its own layer's item in order to resume. */
-    public static @Nullable Failure whyNotLogged(ItemName name, Write write, RangeState home, Services services) {
-        if (write.getRestore() != 0) {
-            return whyUnfit(write.getRestore(), services);
+    public static @Nullable Failure whyNotLogged(ItemName name, WriteRecord write, RangeState home, Services services) {
+        if (write.restore() != 0) {
+            return whyUnfit(write.restore(), services);
         }
-        return write.getDelete() && home.isInRestore() && name.layer().equals(LayerNames.RESTORE) ? CLOSED : null;
+        return write.change().isDeletion() && home.isInRestore() && name.layer().equals(LayerNames.RESTORE)
+                ? CLOSED
+                : null;
     }
 
     /** Why this home must begin no drop of the layer, or null. It would delete items that the restore has counted as loaded. */
@@ -85,9 +87,9 @@ public final class RestoreFence {
     }
 
     /** For each client's write that is logged. Null if it may go on. */
-    public @Nullable Failure admit(ItemName name, Write write) {
-        if (write.getRestore() != 0) {
-            return begin(write.getRestore());
+    public @Nullable Failure admit(ItemName name, long restore) {
+        if (restore != 0) {
+            return begin(restore);
         }
         return open == 0 || name.layer().equals(LayerNames.RESTORE) ? null : CLOSED;
     }
