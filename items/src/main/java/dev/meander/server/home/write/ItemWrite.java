@@ -332,7 +332,11 @@ rewrite(ruledOut.build());
     /** The write goes into an entry, and from then on may take effect. */
     WriteRecord propose() {
         passed(ServerStage.HOME_QUEUE);
-        proposed = true; WriteRecord logged = record(); record = null; return logged; }
+        proposed = true;
+        WriteRecord logged = record();
+        record = null;
+        return logged;
+    }
 
     WriteRecord record() {
         return requireNonNull(record);
