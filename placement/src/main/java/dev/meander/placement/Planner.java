@@ -74,7 +74,6 @@ public final class Planner {
             weighTraffic();
             arrange(homes, RangeKind.HOME);
             arrange(ground, RangeKind.GROUND);
-            gatherHomes();
         }
         Moves moves = new Moves(sites, orders);
         pieces.forEach(moves::note);
@@ -84,19 +83,6 @@ public final class Planner {
             List.of(homes, ground).forEach(this::balanceLeaders);
         }
         return result();
-    }
-
-    /** A trial: each zone's homes go to its first few servers, which keep their ground too. */
-    private void gatherHomes() {
-        if (sites.acceptingByZone.size() == Policy.COPIES) {
-            for (Piece home : homes.pieces) {
-                homes.aim(
-                        home,
-                        sites.acceptingByZone.stream()
-                                .map(zone -> zone.get(home.index * Math.max(1, zone.size() / 6) / homes.pieces.size()))
-                                .toList());
-            }
-        }
     }
 
     private Plan result() {
