@@ -78,6 +78,8 @@ private static final int TEXTS = FIELDS_AFTER | KEY_DIGEST;
     }
 
     /**
+     * Builds the change that the write asks for.
+     *
      * @param cell that of its position
      * @param inspected the version of the item whose fields the home's leader has read for it, or 0
      */
