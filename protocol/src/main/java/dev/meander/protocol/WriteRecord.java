@@ -35,7 +35,7 @@ public final class WriteRecord {
 
     private static final int FIELDS_AFTER = 1 << 16;
     private static final int KEY_DIGEST = 1 << 17;
-private static final int TEXTS = FIELDS_AFTER | KEY_DIGEST;
+    private static final int TEXTS = FIELDS_AFTER | KEY_DIGEST;
 
     private static final int IF_ABSENT = 1 << 20;
     private static final int NEEDS_ITEM = 1 << 21;
@@ -211,9 +211,11 @@ private static final int TEXTS = FIELDS_AFTER | KEY_DIGEST;
         return text(FIELDS_AFTER);
     }
 
-    public ByteString keyDigest() { return text(KEY_DIGEST); }
+    public ByteString keyDigest() {
+        return text(KEY_DIGEST);
+    }
 
-public boolean ifAbsent() {
+    public boolean ifAbsent() {
         return (flags & IF_ABSENT) != 0;
     }
 

@@ -42,15 +42,41 @@ class WriteRecordTest {
             for (int i = 0; i < numbers.length; i++) {
                 numbers[i] = (present >> i & 1) * (100L + i);
             }
-            Write write = Write.newBuilder().setClient(numbers[0]).setStamp(numbers[1]).setIfVersion(numbers[2]).setFolded((int) numbers[3])
-                    .setTtlMs(numbers[4]).setRestore(numbers[5]).setStampedAt(numbers[6]).setCaller(numbers[8]).setFence(numbers[9]).setBegan(numbers[10])
-                    .setFieldsAfter(ByteString.copyFrom(new byte[(int) numbers[11]])).setKeyDigest(ByteString.copyFrom(new byte[(int) numbers[12]])).setValue(ByteString.copyFromUtf8("red")).build();
+            Write write = Write.newBuilder()
+                    .setClient(numbers[0])
+                    .setStamp(numbers[1])
+                    .setIfVersion(numbers[2])
+                    .setFolded((int) numbers[3])
+                    .setTtlMs(numbers[4])
+                    .setRestore(numbers[5])
+                    .setStampedAt(numbers[6])
+                    .setCaller(numbers[8])
+                    .setFence(numbers[9])
+                    .setBegan(numbers[10])
+                    .setFieldsAfter(ByteString.copyFrom(new byte[(int) numbers[11]]))
+                    .setKeyDigest(ByteString.copyFrom(new byte[(int) numbers[12]]))
+                    .setValue(ByteString.copyFromUtf8("red"))
+                    .build();
             WriteRecord sent = WriteRecord.of(write, NAME, 5, numbers[7]);
 
             WriteRecord read = read(WriteRecords.join(List.of(sent, sent))).get(1);
 
-            assertThat(new long[] {read.client(), read.stamp(), read.ifVersion(), read.folded(), read.ttlMillis(), read.restore(), read.stampedAt(),
-                    read.inspected(), read.caller(), read.fence(), read.began(), read.fieldsAfter().size(), read.keyDigest().size()}).isEqualTo(numbers);
+            assertThat(new long[] {
+                        read.client(),
+                        read.stamp(),
+                        read.ifVersion(),
+                        read.folded(),
+                        read.ttlMillis(),
+                        read.restore(),
+                        read.stampedAt(),
+                        read.inspected(),
+                        read.caller(),
+                        read.fence(),
+                        read.began(),
+                        read.fieldsAfter().size(),
+                        read.keyDigest().size()
+                    })
+                    .isEqualTo(numbers);
             assertThat(read.change().toWire()).isEqualTo(sent.change().toWire());
         }
     }

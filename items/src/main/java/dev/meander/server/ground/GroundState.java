@@ -524,7 +524,7 @@ public final class GroundState implements RangeState {
             history.removed(
                     name, step, cell, requireNonNull(pages.indexAt(cell, name).get(cell, name)));
         }
-        pages.put(cell, name, step.row(), changes.number());
+        pages.put(cell, name, step.array(), step.rowAt(), step.end(), changes.number());
         store(step, changes);
         return Result.ARRIVED;
     }
@@ -547,7 +547,7 @@ public final class GroundState implements RangeState {
         }
         if (Rows.version(row, 0) >= step.version()) {
             // So rare that putting it back is cheaper than always looking first.
-            pages.put(cell, name, row, changes.number());
+            pages.put(cell, name, row, 0, row.length,  changes.number());
             return;
         }
         boolean keep = keeping && !step.arrives() && !step.isDeletion();

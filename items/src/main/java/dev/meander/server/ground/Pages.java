@@ -161,10 +161,10 @@ final class Pages {
         return present(cell, name).index;
     }
 
-    void put(long cell, ItemName name, byte[] row, long checkpoint) {
+    /** The row is a part of the array. */
+void put(long cell, ItemName name, byte[] array, int from, int to, long checkpoint) {
         Page page = change(cell, name, checkpoint);
-        page.index.put(cell, name, row);
-        tally(page, 1);
+        page.index.put(cell, name, array, from, to); tally(page, 1);
     }
 
     byte @Nullable [] remove(long cell, ItemName name, long checkpoint) {

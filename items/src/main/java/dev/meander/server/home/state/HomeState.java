@@ -235,12 +235,6 @@ public final class HomeState implements RangeState {
         return ledger;
     }
 
-    /** Whether this very write has been applied to the row, so that this is its client's retry. */
-    public boolean hasReceipt(HomeRow row, WriteRecord write) {
-        Receipt last = row.receiptOf(write.client(), forgotten);
-        return last != null && last.stamp() == write.stamp();
-    }
-
     public KeyReceipts keys() {
         return keys;
     }
@@ -507,8 +501,7 @@ public final class HomeState implements RangeState {
             layerFences.saved(name.layer(), write.caller(), write.caller() == 0 ? version : write.began());
         }
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
-        Receipt receipt =
-                new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
+        Receipt receipt = new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
         if (!write.keyDigest().isEmpty()) {
             keys.add(write.keyDigest(), receipt, changes);
         }
@@ -594,7 +587,6 @@ public final class HomeState implements RangeState {
         Receipt last = row.receiptOf(client, forgotten);
         return last != null && last.stamp() == stamp;
     }
-
 
     /** Stores the row that a write leads to, and holds its change for the ground. */
     private Decision change(

@@ -237,8 +237,10 @@ final class ItemWrite implements GroundCaller.Sender {
         if (unmet) {
             // Even a write that is ruled out is logged: it may be a repeat, and if not it needs a receipt.
             Write.Builder ruledOut = write().toBuilder().setUnmet(true).clearValue();
-if (TOO_MANY_FIELDS.equals(objection) && !ruledOut.getKeyDigest().isEmpty()) { ruledOut.setKeyDigest(KeyReceipt.withTooManyFields(ruledOut.getKeyDigest())); }
-rewrite(ruledOut.build());
+            if (TOO_MANY_FIELDS.equals(objection) && !ruledOut.getKeyDigest().isEmpty()) {
+                ruledOut.setKeyDigest(KeyReceipt.withTooManyFields(ruledOut.getKeyDigest()));
+            }
+            rewrite(ruledOut.build());
         }
         record = WriteRecord.of(write(), name, cell, inspected);
         home.log.add(this);

@@ -66,7 +66,7 @@ final class KeyedWrites {
     @Nullable
     WriteResult settle(Write write, HomeRow row) {
         // The client's own retry is answered from its stamp's receipt, and is no replay to its caller.
-        if (write.getKeyDigest().isEmpty() || home.state().hasReceipt(row, write)) {
+        if (write.getKeyDigest().isEmpty() || home.state().isRepeat(row, write.getClient(), write.getStamp())) {
             return null;
         }
         KeyReceipts keys = home.state().keys();
@@ -97,7 +97,7 @@ final class KeyedWrites {
     @Nullable
     Failure reserve(String layer, Set<String> granted, Write write, HomeRow row) {
         return write.getKeyDigest().isEmpty()
-                        || home.state().hasReceipt(row, write)
+                        || home.state().isRepeat(row, write.getClient(), write.getStamp())
                         || room.take(layer, granted, KeyReceipt.bytesFor(write))
                 ? null
                 : Overload.refuse(
