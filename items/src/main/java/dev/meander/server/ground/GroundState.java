@@ -547,7 +547,7 @@ public final class GroundState implements RangeState {
         }
         if (Rows.version(row, 0) >= step.version()) {
             // So rare that putting it back is cheaper than always looking first.
-            pages.put(cell, name, row, 0, row.length,  changes.number());
+            pages.put(cell, name, row, 0, row.length, changes.number());
             return;
         }
         boolean keep = keeping && !step.arrives() && !step.isDeletion();

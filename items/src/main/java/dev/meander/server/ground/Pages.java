@@ -162,9 +162,10 @@ final class Pages {
     }
 
     /** The row is a part of the array. */
-void put(long cell, ItemName name, byte[] array, int from, int to, long checkpoint) {
+    void put(long cell, ItemName name, byte[] array, int from, int to, long checkpoint) {
         Page page = change(cell, name, checkpoint);
-        page.index.put(cell, name, array, from, to); tally(page, 1);
+        page.index.put(cell, name, array, from, to);
+        tally(page, 1);
     }
 
     byte @Nullable [] remove(long cell, ItemName name, long checkpoint) {
