@@ -92,11 +92,13 @@ final class Election {
             if (replica != self
                     && log.quorum().isVoter(replica)
                     && (!granted.contains(replica) || doubtful.contains(replica))) {
-                output.send(outbox.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica)
-                        .setTerm(term())
-                        .setIndex(log.last())
-                        .setLogTerm(log.lastTerm())
-                        .setTransfer(kind == Kind.TRANSFER));
+                Message request =
+                        outbox.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica);
+                request.term = term();
+                request.index = log.last();
+                request.logTerm = log.lastTerm();
+                request.transfer = kind == Kind.TRANSFER;
+                output.send(request);
             }
         }
     }

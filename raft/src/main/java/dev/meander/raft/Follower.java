@@ -1,7 +1,5 @@
 package dev.meander.raft;
 
-import com.google.protobuf.ByteString;
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayDeque;
 
@@ -61,23 +59,23 @@ final class Follower {
         return dropped;
     }
 
-    void onHeartbeat(RaftMessage heartbeat, boolean hasRoom) {
-        round = Math.max(round, heartbeat.getRound());
-        RaftMessage.Builder reply =
-                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader).setRound(heartbeat.getRound());
+    void onHeartbeat(Message heartbeat, boolean hasRoom) {
+        round = Math.max(round, heartbeat.round);
+        Message reply = outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader);
+        reply.round = heartbeat.round;
         if (accept(heartbeat)) {
-            reply.setHint(matched).setIndex(synced());
+            acknowledge(reply);
         } else if (dropped && !hasRoom) {
             learnCommit(heartbeat);
-            reply.setHint(matched).setIndex(synced());
+            acknowledge(reply);
         } else {
             reject(heartbeat, reply);
         }
     }
 
     /** An append without entries only brings the commit index or an offer, and draws no reply. */
-    void onAppend(RaftMessage append, boolean hasRoom) {
-        if (append.getEntriesCount() > 0) {
+    void onAppend(Message append, boolean hasRoom) {
+        if (!append.entries.isEmpty()) {
             dropped = !hasRoom;
             if (dropped) {
                 learnCommit(append);
@@ -85,23 +83,23 @@ final class Follower {
             }
         }
         boolean accepted = accept(append);
-        if (accepted && append.getSynced() > log.commit()) {
-            offers.add(new Offer(append.getSynced(), append.getThird() != 0));
+        if (accepted && append.synced > log.commit()) {
+            offers.add(new Offer(append.synced, append.third != 0));
             commitWhatBothSynced();
         }
-        if (append.getEntriesCount() == 0) {
+        if (append.entries.isEmpty()) {
             return;
         }
         if (accepted) {
             owesAcknowledgement = true;
-            untold = append.getThird();
+            untold = append.third;
         } else {
             reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
         }
     }
 
-    void onReceived(RaftMessage word) {
-        receivedByThird = Math.max(receivedByThird, word.getIndex());
+    void onReceived(Message word) {
+        receivedByThird = Math.max(receivedByThird, word.index);
         commitWhatBothSynced();
     }
 
@@ -118,7 +116,9 @@ final class Follower {
 
     void flush(Output output) {
         if (untold != 0) {
-            output.send(outbox.message(RaftMessage.Type.RECEIVED, untold).setIndex(matched));
+            Message word = outbox.message(RaftMessage.Type.RECEIVED, untold);
+            word.index = matched;
+            output.send(word);
             untold = 0;
         }
         long synced = synced();
@@ -126,11 +126,16 @@ final class Follower {
             owesCommit = false;
             acknowledged = synced;
             owesAcknowledgement = synced < matched;
-            output.send(outbox.message(RaftMessage.Type.APPEND_REPLY, leader)
-                    .setHint(matched)
-                    .setIndex(synced)
-                    .setCommit(log.commit()));
+            Message reply = outbox.message(RaftMessage.Type.APPEND_REPLY, leader);
+            acknowledge(reply);
+            reply.commit = log.commit();
+            output.send(reply);
         }
+    }
+
+    private void acknowledge(Message reply) {
+        reply.hint = matched;
+        reply.index = synced();
     }
 
     // Until the term is synced, a restart could let an older leader overwrite what was acknowledged.
@@ -138,23 +143,24 @@ final class Follower {
         return ledger.termIsDurable() ? Math.min(matched, ledger.durable()) : 0;
     }
 
-    private boolean accept(RaftMessage message) {
-        leaderCommit = Math.max(leaderCommit, message.getCommit());
-        long index = message.getIndex();
+    private boolean accept(Message message) {
+        leaderCommit = Math.max(leaderCommit, message.commit);
+        long index = message.index;
         // The base is committed, but it may have come in a snapshot from a later term than this leader's.
-        if (index < log.base() ? matched < log.base() : !log.holds(index, message.getLogTerm())) {
+        if (index < log.base() ? matched < log.base() : !log.holds(index, message.logTerm)) {
             return false;
         }
-        for (LogEntry entry : message.getEntriesList()) {
+        for (int i = 0; i < message.entries.size(); i++) {
+            Entry entry = message.entries.get(i);
             index++;
-            if (index > log.base() && !log.holds(index, entry.getTerm())) {
+            if (index > log.base() && !log.holds(index, entry.term)) {
                 if (index <= log.commit()) {
                     throw new IllegalStateException("the leader contradicts committed entry " + index);
                 }
                 if (index <= log.last()) {
                     ledger.truncateAfter(index - 1);
                 }
-                log.append(detached(entry));
+                log.append(entry);
             }
         }
         matched = Math.max(matched, index);
@@ -166,23 +172,16 @@ final class Follower {
         return true;
     }
 
-    private void learnCommit(RaftMessage message) {
-        leaderCommit = Math.max(leaderCommit, message.getCommit());
+    private void learnCommit(Message message) {
+        leaderCommit = Math.max(leaderCommit, message.commit);
         log.commitTo(Math.min(leaderCommit, matched));
     }
 
-    /** An entry shares its bytes with all that came in the same frame, and would keep that in memory too. */
-    private static LogEntry detached(LogEntry entry) {
-        return entry.getCommand().isEmpty()
-                ? entry
-                : entry.toBuilder()
-                        .setCommand(ByteString.copyFrom(entry.getCommand().asReadOnlyByteBuffer()))
-                        .build();
-    }
-
-    private void reject(RaftMessage message, RaftMessage.Builder reply) {
+    private void reject(Message message, Message reply) {
         dropped = false;
-        long hint = Math.max(log.base(), log.lastPossibleMatch(message.getIndex(), message.getLogTerm()));
-        reply.setRejected(true).setIndex(message.getIndex()).setHint(hint).setLogTerm(log.termAt(hint));
+        reply.rejected = true;
+        reply.index = message.index;
+        reply.hint = Math.max(log.base(), log.lastPossibleMatch(message.index, message.logTerm));
+        reply.logTerm = log.termAt(reply.hint);
     }
 }

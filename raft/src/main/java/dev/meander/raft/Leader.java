@@ -1,6 +1,8 @@
 package dev.meander.raft;
 
-import dev.meander.wire.LogEntry;
+import com.google.protobuf.ByteString;
+import dev.meander.wire.DiskProgress;
+import dev.meander.wire.Members;
 import dev.meander.wire.RaftMessage;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -56,7 +58,7 @@ final class Leader {
                 follower.heardTick = tick;
             }
         }
-        termStart = append(LogEntry.newBuilder());
+        termStart = append(ByteString.EMPTY, null, List.of());
     }
 
     long termStart() {
@@ -106,9 +108,9 @@ final class Leader {
         }
     }
 
-    long append(LogEntry.Builder entry) {
-        long index = log.append(entry.setTerm(ledger.term()).build());
-        if (entry.hasMembers()) {
+    long append(ByteString command, @Nullable Members members, List<DiskProgress> hearsay) {
+        long index = log.append(new Entry(ledger.term(), command, members, hearsay));
+        if (members != null) {
             // A new member starts with nothing, so it can be sent its snapshot without a probe.
             trackMembers(0);
         }
@@ -177,24 +179,24 @@ final class Leader {
         return offered;
     }
 
-    void onReply(RaftMessage reply) {
-        Progress follower = find(reply.getFrom());
+    void onReply(Message reply) {
+        Progress follower = find(reply.from);
         if (follower == null) {
             return;
         }
         follower.heardTick = tick;
-        if (reply.getRound() > follower.round) {
-            follower.round = reply.getRound();
+        if (reply.round > follower.round) {
+            follower.round = reply.round;
             countRounds();
         }
-        if (!reply.getRejected()) {
-            follower.accepted(reply.getHint(), reply.getIndex());
-            follower.commit = Math.max(follower.commit, reply.getCommit());
+        if (!reply.rejected) {
+            follower.accepted(reply.hint, reply.index);
+            follower.commit = Math.max(follower.commit, reply.commit);
             if (follower.received() > log.commit()) {
                 advanceCommit();
             }
-        } else if (follower.isNews(reply.getIndex(), reply.getHint())) {
-            follower.probeFrom(log.lastPossibleMatch(reply.getHint(), reply.getLogTerm()));
+        } else if (follower.isNews(reply.index, reply.hint)) {
+            follower.probeFrom(log.lastPossibleMatch(reply.hint, reply.logTerm));
         }
     }
 
@@ -249,30 +251,35 @@ final class Leader {
                     syncFirst && follower.offered >= log.commit() && !(follower.match() >= log.commit() && isGated());
             boolean awaitsCommit = owesCommit && !commitsItself;
             if (follower.heartbeatDue || follower.roundSent < round) {
-                output.send(messageTo(follower, RaftMessage.Type.HEARTBEAT)
-                        .setRound(round)
-                        .setUnhurried(!awaitsCommit && follower.roundSent == round && !follower.probing()));
+                Message heartbeat = messageTo(follower, RaftMessage.Type.HEARTBEAT);
+                heartbeat.round = round;
+                heartbeat.unhurried = !awaitsCommit && follower.roundSent == round && !follower.probing();
+                output.send(heartbeat);
                 follower.heartbeatDue = false;
                 follower.roundSent = round;
             } else if (owesCommit && streaming) {
-                output.send(messageTo(follower, RaftMessage.Type.APPEND).setUnhurried(!awaitsCommit));
+                Message notice = messageTo(follower, RaftMessage.Type.APPEND);
+                notice.unhurried = !awaitsCommit;
+                output.send(notice);
             }
         }
         if (successor != null && handOverDue && successor.match() == log.last()) {
             handOverDue = false;
             finished |= retiring;
-            output.send(outbox.message(RaftMessage.Type.CAMPAIGN_NOW, successor.replica)
-                    .setRound(round));
+            Message order = outbox.message(RaftMessage.Type.CAMPAIGN_NOW, successor.replica);
+            order.round = round;
+            output.send(order);
         }
     }
 
     private void sendEntries(Progress follower, long last, Output output) {
-        RaftMessage.Builder append = messageTo(follower, RaftMessage.Type.APPEND);
+        Message append = messageTo(follower, RaftMessage.Type.APPEND);
         long after = follower.previous();
         long index = after;
         do {
-            append.addEntries(log.entry(++index));
+            index++;
         } while (index < last && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
+        append.entries = log.between(after, index);
         follower.sent(index, log.bytes(after, index));
         output.send(withOffer(append, follower, index));
     }
@@ -294,20 +301,23 @@ final class Leader {
         return offers != Offers.NONE && isGated() ? log.quorum().third(self, follower.replica) : 0;
     }
 
-    private RaftMessage.Builder withOffer(RaftMessage.Builder append, Progress follower, long sent) {
+    private Message withOffer(Message append, Progress follower, long sent) {
         long synced = offerable(follower, sent);
         follower.offered = Math.max(follower.offered, synced);
         offered = Math.max(offered, synced);
-        return append.setSynced(synced).setThird(thirdFor(follower));
+        append.synced = synced;
+        append.third = thirdFor(follower);
+        return append;
     }
 
-    private RaftMessage.Builder messageTo(Progress follower, RaftMessage.Type type) {
+    private Message messageTo(Progress follower, RaftMessage.Type type) {
         long previous = Math.max(follower.previous(), log.base());
         follower.commitSent = log.commit();
-        return outbox.message(type, follower.replica)
-                .setIndex(previous)
-                .setLogTerm(log.termAt(previous))
-                .setCommit(log.commit());
+        Message message = outbox.message(type, follower.replica);
+        message.index = previous;
+        message.logTerm = log.termAt(previous);
+        message.commit = log.commit();
+        return message;
     }
 
     /** Its own removal has committed. Handing over spares the group an election time-out. */

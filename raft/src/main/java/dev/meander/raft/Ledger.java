@@ -121,10 +121,10 @@ final class Ledger {
 
     void flush(Output output) {
         if (written < log.last() || termToken > lastToken) {
-            RaftState change = stateAfter(written);
+            long after = written;
             written = log.last();
             writes.add(new Write(++lastToken, written));
-            output.persist(change, lastToken);
+            output.persist(after, lastToken);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.meander.raft;
 
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.RaftState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The entries held in memory, and the configurations that they set. Everything up to the base is committed. */
 final class Log {
@@ -13,7 +13,7 @@ final class Log {
     private record Configuration(long index, Quorum quorum) {}
 
     // Rings addressed by log index. `ends` holds running totals of bytes, so any stretch is measured at once.
-    private LogEntry[] entries = new LogEntry[MIN_CAPACITY];
+    private Entry[] entries = new Entry[MIN_CAPACITY];
     private long[] ends = new long[MIN_CAPACITY];
     // The first is in force at the base, and the last now.
     private final List<Configuration> configurations = new ArrayList<>();
@@ -25,7 +25,7 @@ final class Log {
 
     Log(RaftState state, Members membersAtBase) {
         reset(state.getBaseIndex(), state.getBaseTerm(), membersAtBase);
-        state.getEntriesList().forEach(this::append);
+        state.getEntriesList().forEach(saved -> append(Entry.of(saved)));
     }
 
     long base() {
@@ -48,7 +48,7 @@ final class Log {
         commit = Math.max(commit, index);
     }
 
-    LogEntry entry(long index) {
+    Entry entry(long index) {
         if (index <= base || index > last) {
             throw new IndexOutOfBoundsException("entry " + index + " is not in (" + base + ", " + last + "]");
         }
@@ -56,7 +56,7 @@ final class Log {
     }
 
     long termAt(long index) {
-        return index == base ? baseTerm : entry(index).getTerm();
+        return index == base ? baseTerm : entry(index).term;
     }
 
     boolean holds(long index, long term) {
@@ -86,9 +86,16 @@ final class Log {
     RaftState.Builder tail(long after) {
         RaftState.Builder state = RaftState.newBuilder().setBaseIndex(after).setBaseTerm(termAt(after));
         for (long index = after + 1; index <= last; index++) {
-            state.addEntries(entries[slot(index)]);
+            state.addEntries(entries[slot(index)].toWire());
         }
         return state;
+    }
+
+    /** The entries in (after, upTo]. */
+    List<Entry> between(long after, long upTo) {
+        return upTo == after + 1
+                ? List.of(entry(upTo))
+                : LongStream.rangeClosed(after + 1, upTo).mapToObj(this::entry).toList();
     }
 
     Quorum quorum() {
@@ -109,16 +116,16 @@ final class Log {
                                 .isVoter(replica));
     }
 
-    long append(LogEntry entry) {
+    long append(Entry entry) {
         if (last - base == entries.length) {
             resize(entries.length * 2);
         }
-        long end = end(last) + entry.getSerializedSize();
+        long end = end(last) + entry.bytes();
         last++;
         entries[slot(last)] = entry;
         ends[slot(last)] = end;
-        if (entry.hasMembers()) {
-            configurations.add(new Configuration(last, new Quorum(entry.getMembers())));
+        if (entry.members != null) {
+            configurations.add(new Configuration(last, new Quorum(entry.members)));
         }
         return last;
     }
@@ -151,7 +158,7 @@ final class Log {
 
     /** Drops every entry and starts again from a committed position. */
     void reset(long index, long term, Members members) {
-        entries = new LogEntry[MIN_CAPACITY];
+        entries = new Entry[MIN_CAPACITY];
         ends = new long[MIN_CAPACITY];
         base = index;
         last = index;
@@ -170,7 +177,7 @@ final class Log {
     }
 
     private void resize(int capacity) {
-        LogEntry[] newEntries = new LogEntry[capacity];
+        Entry[] newEntries = new Entry[capacity];
         long[] newEnds = new long[capacity];
         for (long index = base + 1; index <= last; index++) {
             newEntries[(int) index & (capacity - 1)] = entries[slot(index)];

@@ -11,7 +11,7 @@ final class Outbox {
     private final long range;
     private final long self;
     private final Ledger ledger;
-    private final ArrayDeque<RaftMessage.Builder> queued = new ArrayDeque<>();
+    private final ArrayDeque<Message> queued = new ArrayDeque<>();
 
     Outbox(long range, long self, Ledger ledger) {
         this.range = range;
@@ -19,21 +19,16 @@ final class Outbox {
         this.ledger = ledger;
     }
 
-    RaftMessage.Builder message(RaftMessage.Type type, long to) {
-        return RaftMessage.newBuilder()
-                .setType(type)
-                .setRange(range)
-                .setFrom(self)
-                .setTo(to)
-                .setTerm(ledger.term());
+    Message message(RaftMessage.Type type, long to) {
+        return new Message(type, range, self, to, ledger.term());
     }
 
     /** Returns the queued message, for the caller to fill in. */
-    RaftMessage.Builder queue(RaftMessage.Type type, long to) {
+    Message queue(RaftMessage.Type type, long to) {
         if (queued.size() == MAX_QUEUED) {
             queued.removeFirst();
         }
-        RaftMessage.Builder message = message(type, to);
+        Message message = message(type, to);
         queued.add(message);
         return message;
     }

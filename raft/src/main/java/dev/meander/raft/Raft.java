@@ -1,9 +1,8 @@
 package dev.meander.raft;
 
 import com.google.protobuf.ByteString;
-import dev.meander.wire.LogEntry;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Members;
-import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -81,7 +80,7 @@ public final class Raft {
         }
     }
 
-    public void step(RaftMessage message) {
+    public void step(Message message) {
         step(message, true);
     }
 
@@ -89,7 +88,7 @@ public final class Raft {
      * Without room, a follower drops the message's entries, and does not ask for them again until it has room. Its leader
      * takes them for still on their way, so it sends no more than one window.
      */
-    public void step(RaftMessage message, boolean hasRoom) {
+    public void step(Message message, boolean hasRoom) {
         roles.step(message, hasRoom);
     }
 
@@ -132,13 +131,8 @@ public final class Raft {
     }
 
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */
-    public long propose(ByteString command) {
-        return propose(LogEntry.newBuilder().setCommand(command));
-    }
-
-    /** Likewise, for an entry that has more than a command. It must not change the members. */
-    public long propose(LogEntry.Builder entry) {
-        return leading() == null || leading().transferring() ? 0 : leading().append(entry);
+    public long propose(ByteString command, List<DiskProgress> hearsay) {
+        return leading() == null || leading().transferring() ? 0 : leading().append(command, null, hearsay);
     }
 
     /**
@@ -158,7 +152,7 @@ public final class Raft {
         if (!log.quorum().mayChangeTo(members)) {
             throw new IllegalArgumentException("unsafe change from " + members() + " to " + members);
         }
-        return leading().append(LogEntry.newBuilder().setMembers(members));
+        return leading().append(ByteString.EMPTY, members, List.of());
     }
 
     /** For an owner that has proof from outside the group that this very entry is committed. */
@@ -247,6 +241,11 @@ public final class Raft {
         return ledger.term();
     }
 
+    /** The replica that it has voted for in this term, or 0. */
+    public long vote() {
+        return ledger.vote();
+    }
+
     /** May be ahead of what this replica has synced. */
     public long commit() {
         return log.commit();
@@ -265,7 +264,7 @@ public final class Raft {
         return log.base();
     }
 
-    public LogEntry entry(long index) {
+    public Entry entry(long index) {
         return log.entry(index);
     }
 

@@ -79,24 +79,24 @@ final class Roles {
         }
     }
 
-    void step(RaftMessage message, boolean hasRoom) {
-        switch (message.getType()) {
+    void step(Message message, boolean hasRoom) {
+        switch (message.type) {
             case PRE_VOTE -> onPreVote(message);
             case VOTE -> onVote(message);
             case PRE_VOTE_REPLY, VOTE_REPLY -> onVoteReply(message);
             case APPEND, HEARTBEAT -> onLeaderMessage(message, hasRoom);
             case APPEND_REPLY, HEARTBEAT_REPLY -> {
-                if (catchUpTo(message.getTerm()) && leading != null) {
+                if (catchUpTo(message.term) && leading != null) {
                     leading.onReply(message);
                 }
             }
             case RECEIVED -> {
-                if (message.getTerm() == ledger.term() && following != null) {
+                if (message.term == ledger.term() && following != null) {
                     following.onReceived(message);
                 }
             }
             case CAMPAIGN_NOW -> {
-                if (catchUpTo(message.getTerm()) && following != null && message.getRound() >= following.round()) {
+                if (catchUpTo(message.term) && following != null && message.round >= following.round()) {
                     campaign();
                 }
             }
@@ -109,8 +109,9 @@ final class Roles {
         outbox.flush(output);
         if (owesVote && ledger.termIsDurable()) {
             owesVote = false;
-            output.send(
-                    outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote()).setDoubtful(ledger.isDoubtful()));
+            Message vote = outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote());
+            vote.doubtful = ledger.isDoubtful();
+            output.send(vote);
         }
         if (leading != null) {
             leading.flush(output);
@@ -172,12 +173,11 @@ final class Roles {
         return following == null ? 0 : following.leader();
     }
 
-    private void onLeaderMessage(RaftMessage message, boolean hasRoom) {
-        if (!catchUpTo(message.getTerm())) {
+    private void onLeaderMessage(Message message, boolean hasRoom) {
+        if (!catchUpTo(message.term)) {
             // A replica whose term ran ahead gets no votes and takes no entries until the leader learns of it.
-            if (message.getType() == RaftMessage.Type.HEARTBEAT) {
-                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.getFrom())
-                        .setRejected(true);
+            if (message.type == RaftMessage.Type.HEARTBEAT) {
+                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.from).rejected = true;
             }
             return;
         }
@@ -186,28 +186,28 @@ final class Roles {
         }
         if (following == null) {
             dropRole();
-            following = new Follower(message.getFrom(), log, ledger, outbox);
+            following = new Follower(message.from, log, ledger, outbox);
             resetTimer();
         }
         if (loyalTicks != electionTicks) {
             loyalTicks = electionTicks;
             resetTimer();
         }
-        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+        if (message.type == RaftMessage.Type.HEARTBEAT) {
             following.onHeartbeat(message, hasRoom);
         } else {
             following.onAppend(message, hasRoom);
         }
     }
 
-    private void onPreVote(RaftMessage request) {
-        int lead = log.compareEnd(request.getIndex(), request.getLogTerm());
-        if (request.getTerm() <= ledger.term()) {
-            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom()).setRejected(true);
+    private void onPreVote(Message request) {
+        int lead = log.compareEnd(request.index, request.logTerm);
+        if (request.term <= ledger.term()) {
+            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from).rejected = true;
         } else if (lead >= 0 && !isLoyal()) {
-            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.getFrom())
-                    .setTerm(request.getTerm())
-                    .setDoubtful(ledger.isDoubtful());
+            Message reply = outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from);
+            reply.term = request.term;
+            reply.doubtful = ledger.isDoubtful();
             if (election != null && outranks(request)) {
                 election.yieldToRival();
             }
@@ -215,15 +215,15 @@ final class Roles {
     }
 
     // Learners vote too: the candidate may know of a promotion that has yet to reach them.
-    private void onVote(RaftMessage request) {
-        if (isLoyal() && !request.getTransfer()) {
+    private void onVote(Message request) {
+        if (isLoyal() && !request.transfer) {
             return;
         }
-        if (!catchUpTo(request.getTerm())) {
-            outbox.queue(RaftMessage.Type.VOTE_REPLY, request.getFrom()).setRejected(true);
-        } else if ((ledger.vote() == 0 || ledger.vote() == request.getFrom())
-                && log.compareEnd(request.getIndex(), request.getLogTerm()) >= 0) {
-            ledger.set(ledger.term(), request.getFrom());
+        if (!catchUpTo(request.term)) {
+            outbox.queue(RaftMessage.Type.VOTE_REPLY, request.from).rejected = true;
+        } else if ((ledger.vote() == 0 || ledger.vote() == request.from)
+                && log.compareEnd(request.index, request.logTerm) >= 0) {
+            ledger.set(ledger.term(), request.from);
             owesVote = true;
             resetTimer();
         } else if (election != null && !election.isPreVote() && !outranks(request)) {
@@ -232,18 +232,18 @@ final class Roles {
         }
     }
 
-    private boolean outranks(RaftMessage rival) {
-        int lead = log.compareEnd(rival.getIndex(), rival.getLogTerm());
-        return lead > 0 || (lead == 0 && rival.getFrom() > self);
+    private boolean outranks(Message rival) {
+        int lead = log.compareEnd(rival.index, rival.logTerm);
+        return lead > 0 || (lead == 0 && rival.from > self);
     }
 
-    private void onVoteReply(RaftMessage reply) {
-        if (reply.getRejected()) {
-            catchUpTo(reply.getTerm());
+    private void onVoteReply(Message reply) {
+        if (reply.rejected) {
+            catchUpTo(reply.term);
         } else if (election != null
-                && election.isPreVote() == (reply.getType() == RaftMessage.Type.PRE_VOTE_REPLY)
-                && election.term() == reply.getTerm()) {
-            election.grant(reply.getFrom(), reply.getDoubtful());
+                && election.isPreVote() == (reply.type == RaftMessage.Type.PRE_VOTE_REPLY)
+                && election.term() == reply.term) {
+            election.grant(reply.from, reply.doubtful);
             advanceIfWon(election);
         }
     }

@@ -44,7 +44,7 @@ class ElectionTest {
         group.heal();
         group.tick(5 * ELECTION_TICKS);
         assertThat(group.leaders()).containsExactly(1L);
-        assertThat(group.raft(2).entry(committed).getCommand()).isEqualTo(Group.COMMAND);
+        assertThat(group.raft(2).entry(committed).command).isEqualTo(Group.COMMAND);
 
         // It has caught up, so its vote counts again.
         group.isolate(1);
@@ -62,7 +62,7 @@ class ElectionTest {
         group.heal();
         group.tick(5 * ELECTION_TICKS);
         assertThat(group.leaders()).containsExactly(1L);
-        assertThat(group.raft(3).entry(committed).getCommand()).isEqualTo(Group.COMMAND);
+        assertThat(group.raft(3).entry(committed).command).isEqualTo(Group.COMMAND);
     }
 
     @Test

@@ -78,7 +78,7 @@ final class Group {
     }
 
     long write(long leader) {
-        long index = raft(leader).propose(COMMAND);
+        long index = raft(leader).propose(COMMAND, List.of());
         settle();
         return index;
     }
@@ -97,7 +97,7 @@ final class Group {
     }
 
     void deliver(RaftMessage message) {
-        raft(message.getTo()).step(message);
+        raft(message.getTo()).step(Message.of(message));
         settle();
     }
 
@@ -118,7 +118,7 @@ final class Group {
                     dropped.add(message);
                 } else {
                     delivered.add(message);
-                    raft(message.getTo()).step(message, findsRoom.test(message));
+                    raft(message.getTo()).step(Message.of(message), findsRoom.test(message));
                 }
             }
         }

@@ -48,13 +48,13 @@ final class Replica implements Output {
     }
 
     @Override
-    public void send(RaftMessage.Builder message) {
-        network.accept(message.build());
+    public void send(Message message) {
+        network.accept(message.toWire());
     }
 
     @Override
-    public void persist(RaftState change, long token) {
-        unsynced.add(new Write(change, token));
+    public void persist(long after, long token) {
+        unsynced.add(new Write(raft.state(after), token));
     }
 
     void restart() {
@@ -83,7 +83,7 @@ final class Replica implements Output {
         if (applied.index() >= raft.commit()) {
             return false;
         }
-        applied = applied.after(raft.entry(applied.index() + 1));
+        applied = applied.after(raft.entry(applied.index() + 1).toWire());
         return true;
     }
 

@@ -18,7 +18,7 @@ class ReplicationTest {
     @Test
     void aBatchCostsEachFollowerOneAppendOneReplyAndOneNotice() {
         for (int i = 0; i < 99; i++) {
-            group.raft(1).propose(COMMAND);
+            group.raft(1).propose(COMMAND, List.of());
         }
         long index = group.write(1);
         assertThat(group.raft(3).commit()).isEqualTo(index);
@@ -89,7 +89,7 @@ class ReplicationTest {
     @Test
     void anEarlierTermsEntryCommitsOnlyWithOneOfThisTerm() {
         group.isolate(1);
-        group.raft(1).propose(ByteString.copyFrom(new byte[(int) Leader.MAX_APPEND_BYTES]));
+        group.raft(1).propose(ByteString.copyFrom(new byte[(int) Leader.MAX_APPEND_BYTES]), List.of());
         group.settle();
         group.replica(1).restart();
         // The large entry travels alone, and the opening entry behind it is lost.
@@ -113,7 +113,7 @@ class ReplicationTest {
         group.isolate(3);
         ByteString large = ByteString.copyFrom(new byte[300_000]);
         for (int i = 0; i < 100; i++) {
-            group.raft(1).propose(large);
+            group.raft(1).propose(large, List.of());
         }
         long index = group.write(1);
         assertThat(group.dropped).allMatch(message -> message.getSerializedSize() <= Leader.MAX_APPEND_BYTES);

@@ -156,7 +156,7 @@ final class Simulation {
         Raft raft = replica.raft;
         require(leaderOfTerm.computeIfAbsent(raft.term(), term -> replica.id) == replica.id, "two leaders");
         if (chance(0.3)) {
-            raft.propose(ByteString.copyFromUtf8("command " + commands++));
+            raft.propose(ByteString.copyFromUtf8("command " + commands++), List.of());
         }
         if (chance(0.1)) {
             reads.add(new Read(raft, raft.term(), raft.confirm(), committed, committedAnywhere));
@@ -226,7 +226,7 @@ final class Simulation {
         carry(
                 message.getFrom(),
                 message.getTo(),
-                () -> replica(message.getTo()).raft.step(message, !faulty || !chance(loss)));
+                () -> replica(message.getTo()).raft.step(Message.of(message), !faulty || !chance(loss)));
     }
 
     private void carry(long from, long to, Runnable arrival) {

@@ -42,7 +42,7 @@ final class Tail {
         range = record.getRange();
         long index = record.getRaft().getBaseIndex();
         for (LogEntry entry : record.getRaft().getEntriesList()) {
-            Command command = Commands.of(entry);
+            Command command = Commands.of(entry.getCommand());
             if (entry.hasMembers()) {
                 range = range.toBuilder()
                         .setMembers(entry.getMembers())

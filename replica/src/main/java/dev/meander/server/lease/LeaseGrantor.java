@@ -125,6 +125,12 @@ public final class LeaseGrantor {
         }
     }
 
+    /** Takes the reader's word, given in this term, that it has applied the log so far. */
+    public void appliedBy(long reader, long index) {
+        Holder holder = holder(reader);
+        holder.applied = Math.max(holder.applied, index);
+    }
+
     /** Takes a report that was made in this term. */
     public void receive(ReaderReport report) {
         checkState(report.getTerm() == raft.term(), "a report of another term");

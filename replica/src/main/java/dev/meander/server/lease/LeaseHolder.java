@@ -1,6 +1,7 @@
 package dev.meander.server.lease;
 
 import com.google.common.collect.Maps;
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Rate;
@@ -8,7 +9,6 @@ import dev.meander.server.base.TickIntervals;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.reconfig.ReplicaMove;
 import dev.meander.wire.Grant;
-import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
 import java.util.LinkedHashMap;
@@ -32,6 +32,9 @@ public final class LeaseHolder {
         boolean awaitsRows();
 
         void send(long leader, ReaderReport.Builder report, Urgency urgency);
+
+        /** Sends at once a report that says only how far the replica has applied the log. */
+        void sendApplied(long leader);
     }
 
     /** Search work below this, in microseconds a second, is not worth a report. */
@@ -164,14 +167,17 @@ public final class LeaseHolder {
         announceIfRenewed();
         boolean ask = askDue || raft.term() != askedTerm || replica.descriptor().getGeneration() != askedGeneration;
         askDue = false;
-        if (ask || (replica.applied() > reported && !raft.isLeader())) {
-            report(ask, Urgency.ROUND);
+        if (ask) {
+            report(true, Urgency.ROUND);
+        } else if (replica.applied() > reported && !raft.isLeader() && raft.leader() != 0) {
+            reported = replica.applied();
+            owner.sendApplied(raft.leader());
         }
     }
 
     /** A heartbeat shows whether the leader is waiting for a report that was lost. */
-    public void heard(RaftMessage heartbeat) {
-        if (heartbeat.getComplete() < reported) {
+    public void heard(Message heartbeat) {
+        if (heartbeat.complete < reported) {
             report(false, Urgency.TICK);
         }
     }

@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Ids;
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.reconfig.Reconfiguration;
-import dev.meander.wire.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -131,17 +131,17 @@ public final class Quiescence {
     }
 
     /** Whether a lease that this replica or the voter has backed may still be in force. */
-    public boolean mayBackLeaseWith(RaftMessage vote) {
-        return Math.min(now() - backedNanos, vote.getUnbackedNanos()) < replica.leaseNanos() * Clocks.DRIFT;
+    public boolean mayBackLeaseWith(Message vote) {
+        return Math.min(now() - backedNanos, vote.unbackedNanos) < replica.leaseNanos() * Clocks.DRIFT;
     }
 
     /** After Raft has had the message. */
-    public void received(RaftMessage message, long tick) {
+    public void received(Message message, long tick) {
         follow();
-        if (message.getTerm() != term) {
+        if (message.term != term) {
             return;
         }
-        switch (message.getType()) {
+        switch (message.type) {
             case HEARTBEAT -> {
                 back(now());
                 heard(message, tick);
@@ -152,26 +152,28 @@ public final class Quiescence {
                     heard(message, tick);
                 }
             }
-            case VOTE_REPLY -> back(now() - (long) (message.getUnbackedNanos() / Clocks.DRIFT));
+            case VOTE_REPLY -> back(now() - (long) (message.unbackedNanos / Clocks.DRIFT));
             default -> {}
         }
     }
 
     /** Fills in what an outgoing message says about the ties. */
-    public void stamp(RaftMessage.Builder message) {
+    public void stamp(Message message) {
         follow();
-        switch (message.getType()) {
+        switch (message.type) {
             case HEARTBEAT -> {
-                Tie follower = tie(message.getTo());
-                message.setUnhurried(message.getUnhurried() && follower.holds());
-                message.setEpoch(nameEpochTo(follower.replica).number).setMark(mark(follower));
+                Tie follower = tie(message.to);
+                message.unhurried &= follower.holds();
+                message.epoch = nameEpochTo(follower.replica).number;
+                message.mark = mark(follower);
             }
             case HEARTBEAT_REPLY -> {
-                if (message.getTo() == leader && message.getTerm() == term) {
-                    message.setEpoch(nameEpochTo(leader).number).setMark(tie(leader).mark);
+                if (message.to == leader && message.term == term) {
+                    message.epoch = nameEpochTo(leader).number;
+                    message.mark = tie(leader).mark;
                 }
             }
-            case VOTE_REPLY -> message.setUnbackedNanos(Math.max(0, now() - backedNanos));
+            case VOTE_REPLY -> message.unbackedNanos = Math.max(0, now() - backedNanos);
             default -> {}
         }
     }
@@ -232,13 +234,13 @@ public final class Quiescence {
         return quiescent && ties.size() == (raft.isLeader() ? raft.members().getVotersCount() - 1 : 1);
     }
 
-    private void heard(RaftMessage message, long tick) {
-        Tie tie = tie(message.getFrom());
+    private void heard(Message message, long tick) {
+        Tie tie = tie(message.from);
         tie.heardTick = tick;
-        PeerEpoch remote = tie.peer.epochs().remote(message.getEpoch());
+        PeerEpoch remote = tie.peer.epochs().remote(message.epoch);
         if (remote != null) {
             tie.remote = remote;
-            tie.mark = message.getMark();
+            tie.mark = message.mark;
         }
     }
 

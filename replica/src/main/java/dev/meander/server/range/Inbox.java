@@ -2,6 +2,7 @@ package dev.meander.server.range;
 
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Message;
 import dev.meander.server.base.Services;
 import dev.meander.server.lease.MembershipLease;
 import dev.meander.server.range.core.Replica;
@@ -9,6 +10,8 @@ import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.core.ReplicaTable;
 import dev.meander.server.range.lifecycle.Lifecycle;
 import dev.meander.server.range.snapshot.SnapshotSender;
+import dev.meander.server.rollback.RollbackDetector;
+import dev.meander.server.transport.Frames;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Declined;
@@ -24,12 +27,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Hands each part of a peer's batch to the replica that it is for. */
-final class Inbox {
+final class Inbox implements Frames.Reader {
     private static final long EARLY_NANOS = 1_000_000_000L;
     private static final int MAX_EARLY_RANGES = 1024;
     private static final int MAX_EARLY_MESSAGES = 4;
 
-    private record Early(long sinceNanos, List<RaftMessage> messages) {}
+    private record Early(long sinceNanos, List<Message> messages) {}
 
     private final Services services;
     private final ReplicaTable table;
@@ -37,6 +40,7 @@ final class Inbox {
     private final Peers peers;
     private final SnapshotSender snapshotSender;
     private final MembershipLease membership;
+    private final RollbackDetector rollback;
 
     /** A new range's first election often arrives a moment before the split has been applied and saved here. */
     private final Map<Long, Early> early = new HashMap<>();
@@ -47,7 +51,9 @@ final class Inbox {
             Lifecycle lifecycle,
             Peers peers,
             SnapshotSender snapshotSender,
-            MembershipLease membership) {
+            MembershipLease membership,
+            RollbackDetector rollback) {
+        this.rollback = rollback;
         this.services = services;
         this.table = table;
         this.lifecycle = lifecycle;
@@ -57,7 +63,10 @@ final class Inbox {
     }
 
     void deliver(PeerBatch batch) {
-        batch.getRaftList().forEach(this::deliver);
+        Frames.read(batch, this);
+        if (!rollback.confirmed()) {
+            return;
+        }
         for (ReaderReport report : batch.getReportsList()) {
             Replica replica = table.get(report.getRange());
             if (replica != null && replica.raft().term() == report.getTerm()) {
@@ -94,6 +103,24 @@ final class Inbox {
         batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));
     }
 
+    @Override
+    public void message(Message message) {
+        for (int i = 0; i < message.entries.size(); i++) {
+            rollback.hear(message.entries.get(i).hearsay);
+        }
+        if (rollback.confirmed()) {
+            deliver(message);
+        }
+    }
+
+    @Override
+    public void applied(long range, long from, long term, long index) {
+        Replica replica = table.get(range);
+        if (replica != null && replica.raft().term() == term) {
+            replica.leadership().ifPresent(leader -> leader.appliedBy(from, index));
+        }
+    }
+
     private void deliver(MergeSignal signal, long sender) {
         Replica replica = table.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
         if (replica == null) {
@@ -112,38 +139,36 @@ final class Inbox {
         }
     }
 
-    private void deliver(RaftMessage message) {
-        Replica replica = table.get(message.getRange());
+    private void deliver(Message message) {
+        Replica replica = table.get(message.range);
         if (replica != null
                 && isVoteFor(message)
                 && !membership.mayLead(replica, services.loop().nanos())) {
             return;
         }
-        long sender = Ids.nodeOf(message.getFrom());
-        if (replica != null && message.getType() == RaftMessage.Type.CAMPAIGN_NOW && !mayServe(replica)) {
+        long sender = Ids.nodeOf(message.from);
+        if (replica != null && message.type == RaftMessage.Type.CAMPAIGN_NOW && !mayServe(replica)) {
             replica.decline(message);
             return;
         }
-        if (replica != null && replica.self() < message.getTo()) {
+        if (replica != null && replica.self() < message.to) {
             // This node has been added again, so the replica that it still holds was removed.
             lifecycle.destroy(replica);
             replica = null;
         }
         if (replica == null) {
-            if (!lifecycle.displacement.isGone(message.getRange(), message.getTo())) {
+            if (!lifecycle.displacement.isGone(message.range, message.to)) {
                 keep(message);
                 peers.to(sender)
-                        .addAbsent(
-                                Absent.newBuilder().setRange(message.getRange()).setReplica(message.getTo()));
+                        .addAbsent(Absent.newBuilder().setRange(message.range).setReplica(message.to));
             }
-        } else if (replica.self() == message.getTo()) {
+        } else if (replica.self() == message.to) {
             if (replica.status == Status.ACTIVE) {
                 replica.receive(message);
             } else {
                 keep(message);
             }
-            if (message.getType() == RaftMessage.Type.PRE_VOTE
-                    && !Wire.isMember(replica.descriptor(), message.getFrom())) {
+            if (message.type == RaftMessage.Type.PRE_VOTE && !Wire.isMember(replica.descriptor(), message.from)) {
                 peers.to(sender).addHints(replica.hint());
             }
         }
@@ -155,15 +180,15 @@ final class Inbox {
         return membership.mayLead(replica, now) && membership.mayWrite(replica, now);
     }
 
-    private static boolean isVoteFor(RaftMessage message) {
-        return message.getType() == RaftMessage.Type.PRE_VOTE_REPLY || message.getType() == RaftMessage.Type.VOTE_REPLY;
+    private static boolean isVoteFor(Message message) {
+        return message.type == RaftMessage.Type.PRE_VOTE_REPLY || message.type == RaftMessage.Type.VOTE_REPLY;
     }
 
-    private void keep(RaftMessage message) {
-        if (early.size() < MAX_EARLY_RANGES && message.getSerializedSize() < 4096) {
+    private void keep(Message message) {
+        if (early.size() < MAX_EARLY_RANGES && message.bytes() < 4096) {
             long now = services.loop().nanos();
-            List<RaftMessage> kept =
-                    early.computeIfAbsent(message.getRange(), range -> new Early(now, new ArrayList<>())).messages;
+            List<Message> kept =
+                    early.computeIfAbsent(message.range, range -> new Early(now, new ArrayList<>())).messages;
             if (kept.size() < MAX_EARLY_MESSAGES) {
                 kept.add(message);
             }
@@ -174,7 +199,7 @@ final class Inbox {
         Early kept = early.remove(replica.id());
         if (kept != null) {
             kept.messages.stream()
-                    .filter(message -> message.getTo() == replica.self())
+                    .filter(message -> message.to == replica.self())
                     .forEach(replica::receive);
         }
     }

@@ -180,7 +180,7 @@ public final class Replicas {
                 new SnapshotReceiver(services, table, lifecycle, persistence, disk, residency, states, this::confirmed);
         this.membership = new MembershipLease(
                 services.node(), services.map(), TickIntervals.patienceMs(services.settings()) * 1_000_000);
-        this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership);
+        this.inbox = new Inbox(services, table, lifecycle, peers, snapshotSender, membership, rollback);
         for (ReplicaRecord record : saved.replicas()) {
             RangeState state = states.create(Wire.span(record.getRange()), record.getMeta());
             Replica replica = lifecycle.add(record, state, Status.UNCONFIRMED);
@@ -322,9 +322,7 @@ public final class Replicas {
         stepDownIfCutOff(now);
         peers.heard(batch, echoNanos, now);
         ceilings.heard(batch.getFrom(), batch.getClockCeiling(), now);
-        if (confirmed()) {
-            inbox.deliver(batch);
-        }
+        inbox.deliver(batch);
     }
 
     /** Before a batch can commit anything or renew a lease, and on each tick. */
@@ -652,10 +650,13 @@ public final class Replicas {
         }
 
         @Override
-        public void sign(PeerBatch.Builder batch) {
+        public void sign(PeerBatch.Builder batch, boolean hasVote) {
             batch.setClockCeiling(ceilings.own());
             rollback.sign(
                     batch.setDiskSlow(syncMonitor.isSlow()).setStopping(batch.getStopping() || rollback.isStuck()));
+            if (hasVote) {
+                rollback.voted();
+            }
         }
     }
 

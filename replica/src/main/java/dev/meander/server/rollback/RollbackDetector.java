@@ -16,14 +16,12 @@ import dev.meander.wire.DiskProgress;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.DiskState.Verdict;
 import dev.meander.wire.LogBatch;
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
 import dev.meander.wire.NodeRecord.Sighting;
 import dev.meander.wire.PairReport;
 import dev.meander.wire.Parted;
 import dev.meander.wire.PeerBatch;
-import dev.meander.wire.RaftMessage;
 import dev.meander.wire.Server;
 import dev.meander.wire.Testimony;
 import java.util.ArrayList;
@@ -388,9 +386,9 @@ public final class RollbackDetector {
 
     /** Takes another server's word on disks, before anything is logged on that word. */
     public void hear(List<DiskProgress> disks) {
-        for (DiskProgress disk : disks) {
-            if (disk.getNode() != self) {
-                hearsay.add(disk);
+        for (int i = 0; i < disks.size(); i++) {
+            if (disks.get(i).getNode() != self) {
+                hearsay.add(disks.get(i));
             }
         }
     }
@@ -414,21 +412,13 @@ public final class RollbackDetector {
         if (said != null && said.getSyncs() > seen.getSyncs()) {
             batch.setSaidOfReceiver(said);
         }
-        if (absentVoters.awaitsVote() && batch.getRaftList().stream().anyMatch(RollbackDetector::isVote)) {
+    }
+
+    /** A batch with a vote, or a request for one, has been signed. */
+    public void voted() {
+        if (absentVoters.awaitsVote()) {
             absentVoters.voted();
         }
-    }
-
-    private void hearEntries(List<RaftMessage> messages) {
-        for (RaftMessage message : messages) {
-            for (LogEntry entry : message.getEntriesList()) {
-                hear(entry.getHearsayList());
-            }
-        }
-    }
-
-    private static boolean isVote(RaftMessage message) {
-        return message.getType() == RaftMessage.Type.VOTE || message.getType() == RaftMessage.Type.VOTE_REPLY;
     }
 
     /** Takes every batch that arrives. False if nothing else in it may be acted on. */
@@ -492,7 +482,6 @@ public final class RollbackDetector {
                 announceAtOnce();
             }
         }
-        hearEntries(batch.getRaftList());
         if (batch.hasPairReport()) {
             record(batch.getPairReport());
         }

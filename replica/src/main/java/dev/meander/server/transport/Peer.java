@@ -1,5 +1,6 @@
 package dev.meander.server.transport;
 
+import dev.meander.server.base.ByteSink;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.lease.Epochs;
 import dev.meander.server.lease.Quiescence;
@@ -20,7 +21,9 @@ final class Peer implements Quiescence.Peer {
     private final Epochs epochs;
 
     PeerBatch.@Nullable Builder batch;
+    final ByteSink frame = new ByteSink();
     int batchBytes;
+    boolean hasVote;
     /** The batch goes with the next round. */
     boolean waiting;
     /** The batch goes on the next tick at the latest. */

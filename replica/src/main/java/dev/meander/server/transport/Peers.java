@@ -2,16 +2,19 @@ package dev.meander.server.transport;
 
 import static dev.meander.server.base.Counters.Event.PEER_BATCHES;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Protocol;
+import dev.meander.raft.Message;
 import dev.meander.server.base.Median;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.lease.Quiescence;
-import dev.meander.wire.Message;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
+import dev.meander.wire.ReaderReport;
 import dev.meander.wire.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +52,7 @@ public final class Peers {
         boolean sharesRangeWith(long node);
 
         /** Adds what else the server says of itself to a batch that is leaving. */
-        void sign(PeerBatch.Builder batch);
+        void sign(PeerBatch.Builder batch, boolean hasVote);
     }
 
     private final Host host;
@@ -103,7 +106,8 @@ public final class Peers {
         Peer peer = get(batch.getFrom());
         failedNanos = batch.getStraggling() && !peer.straggling ? nowNanos : failedNanos;
         // A server that shares no range with this one backs none of its leases.
-        if (peer.metBoot != batch.getBoot() && (batch.getRaftCount() > 0 || host.sharesRangeWith(peer.node))) {
+        if (peer.metBoot != batch.getBoot()
+                && (batch.getRaftCount() > 0 || !batch.getFrame().isEmpty() || host.sharesRangeWith(peer.node))) {
             changeToken(peer.metBoot == 0 ? Urgency.TICK : Urgency.ROUND);
             peer.metBoot = batch.getBoot();
         }
@@ -153,11 +157,36 @@ public final class Peers {
         return peer.batch;
     }
 
-    public void send(RaftMessage message, Urgency urgency) {
-        Peer peer = get(Ids.nodeOf(message.getTo()));
-        batch(peer, urgency).addRaft(message);
+    /** The reader of this range tells its leader's server how far it has applied the log. */
+    public void sendApplied(long node, long range, long reader, long term, long index) {
+        Peer peer = get(node);
+        PeerBatch.Builder batch = batch(peer, Urgency.ROUND);
+        if (hasFrames()) {
+            Frames.writeApplied(range, reader, term, index, peer.frame);
+        } else {
+            batch.addReports(ReaderReport.newBuilder()
+                    .setRange(range)
+                    .setFrom(reader)
+                    .setTerm(term)
+                    .setApplied(index));
+        }
+    }
+
+    private boolean hasFrames() {
+        return services.version().current() >= Protocol.SINCE_0_7;
+    }
+
+    public void send(Message message, Urgency urgency) {
+        Peer peer = get(Ids.nodeOf(message.to));
+        PeerBatch.Builder batch = batch(peer, urgency);
+        if (hasFrames()) {
+            Frames.write(message, peer.frame);
+        } else {
+            batch.addRaft(message.toWire());
+        }
         peer.share(ticks);
-        peer.batchBytes += message.getSerializedSize();
+        peer.hasVote |= message.type == RaftMessage.Type.VOTE || message.type == RaftMessage.Type.VOTE_REPLY;
+        peer.batchBytes += message.bytes();
         if (peer.batchBytes > MAX_BATCH_BYTES) {
             transmit(peer);
         }
@@ -247,7 +276,9 @@ public final class Peers {
             return false;
         }
         self.batch = null;
-        inbox.accept(batch.setFrom(self.node).build());
+        inbox.accept(batch.setFrom(self.node)
+                .setFrame(UnsafeByteOperations.unsafeWrap(self.frame.take()))
+                .build());
         return true;
     }
 
@@ -337,11 +368,15 @@ public final class Peers {
         PeerBatch.Builder batch = peer.batch;
         peer.batch = null;
         peer.batchBytes = 0;
+        boolean hasVote = peer.hasVote;
+        peer.hasVote = false;
+        byte[] frame = peer.frame.take();
         peer.dueOnTick = false;
         String address = services.addressOf(peer.node);
         if (batch != null && address != null) {
             batch.setFrom(services.node())
                     .setTo(peer.node)
+                    .setFrame(UnsafeByteOperations.unsafeWrap(frame))
                     .setDiskFull(!host.hasRoom())
                     .setLogHangs(host.logHangs())
                     .setStopping(stopping)
@@ -349,12 +384,12 @@ public final class Peers {
                     .setDelayMicros((int) (starvation.delayNanos() / 1000))
                     .setStraggling(starvation.isStraggling());
             peer.sign(batch, services.loop().nanos());
-            host.sign(batch);
+            host.sign(batch, hasVote);
             services.counters().count(PEER_BATCHES);
             services.calls()
                     .send(
                             address,
-                            Message.newBuilder()
+                            dev.meander.wire.Message.newBuilder()
                                     .setClock(services.clock().now())
                                     .setPeer(batch));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
+import dev.meander.raft.Message;
 import dev.meander.wire.Members;
 import dev.meander.wire.PeerBatch;
 import dev.meander.wire.RaftMessage;
@@ -176,9 +177,9 @@ class LeaseTest {
 
     /** The moment from which a leader that it elects waits out a lease. */
     private long backingInVoteOf(TestReplica voter) {
-        RaftMessage.Builder vote = RaftMessage.newBuilder().setType(RaftMessage.Type.VOTE_REPLY);
+        Message vote = new Message(RaftMessage.Type.VOTE_REPLY, 0, 0, 0, 0);
         voter.quiescence.stamp(vote);
-        return nowNanos - vote.getUnbackedNanos();
+        return nowNanos - vote.unbackedNanos;
     }
 
     @ParameterizedTest
@@ -223,7 +224,7 @@ class LeaseTest {
     }
 
     private static long write(TestReplica replica) {
-        return replica.raft().propose(ByteString.copyFromUtf8("x"));
+        return replica.raft().propose(ByteString.copyFromUtf8("x"), List.of());
     }
 
     private void isolate(TestReplica replica) {

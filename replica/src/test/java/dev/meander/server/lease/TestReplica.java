@@ -1,6 +1,7 @@
 package dev.meander.server.lease;
 
 import dev.meander.protocol.Ids;
+import dev.meander.raft.Message;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
@@ -137,10 +138,11 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
         Link link = link(batch.getFrom());
         link.epochs.heard(batch.getEpoch(), batch.getEchoNanos(), clock.getAsLong(), ticks);
         link.echoNanos = batch.getSentNanos();
-        for (RaftMessage message : batch.getRaftList()) {
+        for (RaftMessage wire : batch.getRaftList()) {
+            Message message = Message.of(wire);
             raft.step(message);
             quiescence.received(message, ticks);
-            complete = Math.max(complete, message.getComplete());
+            complete = Math.max(complete, message.complete);
         }
         for (ReaderReport report : batch.getReportsList()) {
             if (grantor != null && raft.isLeader() && report.getTerm() == raft.term()) {
@@ -176,9 +178,18 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
     }
 
     @Override
-    public void send(RaftMessage.Builder message) {
-        quiescence.stamp(message.setComplete(raft.isLeader() ? complete : 0));
-        link(Ids.nodeOf(message.getTo())).outgoing.addRaft(message);
+    public void send(Message message) {
+        message.complete = raft.isLeader() ? complete : 0;
+        quiescence.stamp(message);
+        link(Ids.nodeOf(message.to)).outgoing.addRaft(message.toWire());
+    }
+
+    @Override
+    public void sendApplied(long leader) {
+        send(
+                leader,
+                ReaderReport.newBuilder().setFrom(self()).setTerm(raft.term()).setApplied(applied),
+                Urgency.ROUND);
     }
 
     @Override
@@ -192,7 +203,7 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
     }
 
     @Override
-    public void persist(RaftState change, long token) {
+    public void persist(long after, long token) {
         unsynced.add(token);
     }
 

@@ -87,6 +87,9 @@ class RollbackDetectorTest {
             PeerBatch.Builder batch = batchTo(to, true).setFrom(id).setTo(to);
             outbox.remove(to);
             detector.sign(batch);
+            if (batch.getRaftCount() > 0) {
+                detector.voted();
+            }
             return batch.build();
         }
 

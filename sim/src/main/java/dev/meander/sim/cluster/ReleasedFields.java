@@ -50,7 +50,7 @@ public final class ReleasedFields {
 
     private static void walk(com.google.protobuf.Message message, boolean mustBeKnown) {
         if (message instanceof LogEntry entry && !entry.getCommand().isEmpty()) {
-            walk(Commands.of(entry), true);
+            walk(Commands.of(entry.getCommand()), true);
         }
         message.getAllFields().forEach((field, value) -> {
             if (mustBeKnown) {

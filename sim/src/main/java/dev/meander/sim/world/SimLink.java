@@ -93,7 +93,10 @@ final class SimLink implements Link {
         loop.computer.tunnel.charge(bytes.length, sentAt == world.now());
         remote.tunnel.charge(bytes.length, sentAt == world.now());
         sentAt = world.now();
-        network.taps.forEach(tap -> tap.sent(loop.computer, remote, message));
+        if (!network.taps.isEmpty()) {
+            Message readable = Unframed.of(message);
+            network.taps.forEach(tap -> tap.sent(loop.computer, remote, readable));
+        }
         if (peer == null) {
             return;
         }
@@ -253,6 +256,6 @@ final class SimLink implements Link {
     }
 
     private static String text(Message message) {
-        return TextFormat.printer().emittingSingleLine(true).printToString(message);
+        return TextFormat.printer().emittingSingleLine(true).printToString(Unframed.of(message));
     }
 }

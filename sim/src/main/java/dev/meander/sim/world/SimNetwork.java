@@ -139,7 +139,11 @@ public final class SimNetwork {
 
     /** From now on every message is sent as this leaves it, so that a scenario can lose just a part of a batch. */
     public void setCensor(UnaryOperator<Message> censor) {
-        this.censor = censor;
+        this.censor = message -> {
+            Message readable = Unframed.of(message);
+            Message censored = censor.apply(readable);
+            return censored.equals(readable) ? message : censored;
+        };
     }
 
     public Weather weather() {

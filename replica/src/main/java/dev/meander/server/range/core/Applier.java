@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Entry;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.schedule.ParallelApply;
@@ -14,7 +15,6 @@ import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +94,7 @@ final class Applier {
                 return;
             }
             Leadership leadership = replica.leadership().orElse(null);
-            LogEntry entry = raft.entry(applied + 1);
+            Entry entry = raft.entry(applied + 1);
             Command command = commandAt(applied + 1);
             if (changesRows(command) && !memory.prepare(replica, command, nowNanos)) {
                 unreadSinceNanos = unread == applied + 1 ? unreadSinceNanos : nowNanos;
@@ -159,7 +159,7 @@ final class Applier {
 
     Command commandAt(long index) {
         Command proposed = proposedAt(index);
-        return proposed == null ? Commands.of(raft.entry(index)) : proposed;
+        return proposed == null ? Commands.of(raft.entry(index).command) : proposed;
     }
 
     private @Nullable Command proposedAt(long index) {
@@ -191,15 +191,15 @@ final class Applier {
                 || command.hasDrop();
     }
 
-    private @Nullable Object apply(LogEntry entry, Command command) {
-        if (entry.hasMembers()) {
+    private @Nullable Object apply(Entry entry, Command command) {
+        if (entry.members != null) {
             RangeDescriptor range = replica.descriptor();
             replica.describe(range.toBuilder()
-                    .setMembers(entry.getMembers())
+                    .setMembers(entry.members)
                     .setGeneration(range.getGeneration() + 1)
                     .build());
             // New fellows must sight each other before the next beat, or a loss of power would leave them no witnesses.
-            for (long member : Wire.replicas(entry.getMembers())) {
+            for (long member : Wire.replicas(entry.members)) {
                 if (member != replica.self()) {
                     var _ = peers.to(Ids.nodeOf(member));
                 }
@@ -222,7 +222,7 @@ final class Applier {
     }
 
     /** The command is null unless it has been parsed already. */
-    private record Committed(LogEntry entry, @Nullable Command command) {}
+    private record Committed(Entry entry, @Nullable Command command) {}
 
     /** It has its own list of the entries, since the loop goes on changing the log. */
     private final class Writes implements ParallelApply.Job {
@@ -240,9 +240,9 @@ final class Applier {
             long bytes = 0;
             long last = prepared == null ? raft.commit() : applied + 1;
             for (long index = applied + 1; index <= last && bytes < MAX_JOB_BYTES; index++) {
-                LogEntry entry = raft.entry(index);
+                Entry entry = raft.entry(index);
                 entries.add(new Committed(entry, prepared == null ? proposedAt(index) : prepared));
-                bytes += entry.getCommand().size();
+                bytes += entry.command.size();
             }
         }
 
@@ -251,7 +251,7 @@ final class Applier {
             RangeState state = replica.changingState();
             state.progressed(appliedBefore, complete, queuedNanos);
             for (Committed next : entries) {
-                Command command = next.command == null ? Commands.of(next.entry) : next.command;
+                Command command = next.command == null ? Commands.of(next.entry.command) : next.command;
                 if ((!command.hasSteps() && !command.hasHome())
                         || (command.hasHistory() && !exclusive)
                         || changes.bytes() > MAX_CHANGED_BYTES

@@ -1,6 +1,7 @@
 package dev.meander.server.range.core;
 
 import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.lease.Quiescence;
@@ -36,7 +37,7 @@ final class Caretaker {
                 && serves.getAsBoolean()
                 && LongStream.rangeClosed(replica.applied() + 1, raft.lastIndex())
                         .mapToObj(raft::entry)
-                        .allMatch(entry -> entry.getCommand().isEmpty() && !entry.hasMembers());
+                        .allMatch(entry -> entry.command.isEmpty() && entry.members == null);
     }
 
     boolean mayHoldLease() {
@@ -45,10 +46,10 @@ final class Caretaker {
     }
 
     /** Whether this is a vote that must not count, since a caretaker may still hold a lease that its winner would overlook. */
-    boolean isEarlyVote(RaftMessage message) {
-        return message.getType() == RaftMessage.Type.VOTE_REPLY
-                && !message.getRejected()
-                && message.getTerm() == raft.term()
+    boolean isEarlyVote(Message message) {
+        return message.type == RaftMessage.Type.VOTE_REPLY
+                && !message.rejected
+                && message.term == raft.term()
                 && raft.leader() == 0
                 && RangeKind.of(replica.descriptor()) == RangeKind.GROUND
                 && quiescence.mayBackLeaseWith(message)
@@ -58,6 +59,6 @@ final class Caretaker {
 
     private boolean changesDescriptor(long index) {
         Command command = commands.apply(index);
-        return raft.entry(index).hasMembers() || command.hasRedescribe() || command.hasSplit() || command.hasMerge();
+        return raft.entry(index).members != null || command.hasRedescribe() || command.hasSplit() || command.hasMerge();
     }
 }

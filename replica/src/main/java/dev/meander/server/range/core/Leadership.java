@@ -27,13 +27,13 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Grant;
-import dev.meander.wire.LogEntry;
 import dev.meander.wire.Members;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReaderReport;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -93,8 +93,8 @@ public final class Leadership {
     private final PostRestartRetention postRestartRetention;
     private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
     private final ArrayDeque<Proposal> incomplete = new ArrayDeque<>();
-    /** By node, for the next entry. */
-    private final Map<Long, DiskProgress> hearsay = new TreeMap<>();
+    /** For the next entry: the most that has been said of each disk. */
+    private final List<DiskProgress> hearsay = new ArrayList<>(0);
 
     /** When each voter last turned down an offer of the lead. */
     private final Map<Long, Long> declinedNanos = new TreeMap<>();
@@ -200,8 +200,7 @@ public final class Leadership {
             return false;
         }
         Command command = history.mark(unmarked);
-        long index = raft.propose(
-                LogEntry.newBuilder().setCommand(command.toByteString()).addAllHearsay(hearsay.values()));
+        long index = raft.propose(command.toByteString(), List.copyOf(hearsay));
         if (index != 0) {
             hearsay.clear();
             history.proposed(command, index);
@@ -219,9 +218,19 @@ public final class Leadership {
         for (DiskProgress disk : disks) {
             // The batch that carries the entry says that of this disk.
             if (disk.getNode() != services.node()) {
-                hearsay.merge(disk.getNode(), disk, (one, other) -> one.getSyncs() >= other.getSyncs() ? one : other);
+                addHearsay(disk);
             }
         }
+    }
+
+    private void addHearsay(DiskProgress disk) {
+        for (int i = 0; i < hearsay.size(); i++) {
+            if (hearsay.get(i).getNode() == disk.getNode()) {
+                hearsay.set(i, hearsay.get(i).getSyncs() >= disk.getSyncs() ? hearsay.get(i) : disk);
+                return;
+            }
+        }
+        hearsay.add(disk);
     }
 
     /** Runs {@code confirmed} once a majority has shown that the applied state is at least as new as this call. */
@@ -399,6 +408,12 @@ public final class Leadership {
             reviewDue = true;
             replica.wake();
         }
+    }
+
+    /** The reader has applied the log so far, in this term. */
+    public void appliedBy(long reader, long index) {
+        grantor.appliedBy(reader, index);
+        replica.wake();
     }
 
     public void receive(ReaderReport report) {

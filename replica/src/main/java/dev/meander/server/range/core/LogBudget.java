@@ -1,5 +1,6 @@
 package dev.meander.server.range.core;
 
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
@@ -104,21 +105,21 @@ public final class LogBudget {
         }
 
         /** Whether a follower has room for what this message brings, or for what its reply would ask for. */
-        boolean admits(RaftMessage message) {
-            if (essential || (message.getEntriesCount() == 0 && message.getType() != RaftMessage.Type.HEARTBEAT)) {
+        boolean admits(Message message) {
+            if (essential || (message.entries.isEmpty() && message.type != RaftMessage.Type.HEARTBEAT)) {
                 return true;
             }
             boolean again = raft.hasDroppedEntries();
             long coming = again ? expected : 0;
-            if (message.getEntriesCount() > 0) {
-                offeredBytes = message.getSerializedSize();
+            if (!message.entries.isEmpty()) {
+                offeredBytes = message.bytes();
                 offeredAfter = raft.lastIndex();
             }
             boolean room = !isDiskBehind.getAsBoolean()
                     && fitsOnDisk.test(waiting + (offeredAfter == raft.lastIndex() ? offeredBytes : 0))
                     && (stopped
                             // Such a leader has no snapshot that is new enough, and may need this replica to commit.
-                            ? stranded + coming < heap.strandedEntries() || message.getCommit() < applied
+                            ? stranded + coming < heap.strandedEntries() || message.commit < applied
                             : fits(waiting + coming, heap.waitingEntries(), applied < raft.commit()));
             expected += room && again ? RESEND_BYTES : 0;
             return room;

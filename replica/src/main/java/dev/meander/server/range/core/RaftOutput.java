@@ -3,6 +3,7 @@ package dev.meander.server.range.core;
 import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
 
 import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Message;
 import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
@@ -12,7 +13,6 @@ import dev.meander.server.range.health.SyncMonitor;
 import dev.meander.server.range.schedule.ProposalBatcher;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.RaftMessage;
-import dev.meander.wire.RaftState;
 
 /** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
 final class RaftOutput implements Output {
@@ -49,20 +49,20 @@ final class RaftOutput implements Output {
         this.counters = parts.services().counters();
     }
 
-    void received(RaftMessage message) {
-        if (message.getUnhurried()) {
+    void received(Message message) {
+        if (message.unhurried) {
             return;
         }
-        if (message.getType() == RaftMessage.Type.HEARTBEAT) {
+        if (message.type == RaftMessage.Type.HEARTBEAT) {
             replyAwaited = true;
-        } else if (message.getEntriesCount() > 0 && !isAnsweredByReport(message)) {
-            awaitedIndex = Math.max(awaitedIndex, message.getIndex() + message.getEntriesCount());
+        } else if (!message.entries.isEmpty() && !isAnsweredByReport(message)) {
+            awaitedIndex = Math.max(awaitedIndex, message.lastIndex());
         }
     }
 
     /** The leader can do nothing with the sync of such entries until the third has them, and then this replica reports. */
-    private static boolean isAnsweredByReport(RaftMessage append) {
-        return append.getThird() != 0 && append.getSynced() == append.getIndex() + append.getEntriesCount();
+    private static boolean isAnsweredByReport(Message append) {
+        return append.third != 0 && append.synced == append.lastIndex();
     }
 
     void flush() {
@@ -100,37 +100,39 @@ final class RaftOutput implements Output {
     }
 
     @Override
-    public void send(RaftMessage.Builder message) {
+    public void send(Message message) {
         if (raft.isLeader()) {
-            message.setComplete(replica.complete()).setLogBase(raft.baseIndex());
+            message.complete = replica.complete();
+            message.logBase = raft.baseIndex();
         }
-        if (offers == Offers.WITH_ENTRIES && message.getEntriesCount() > 0) {
+        if (offers == Offers.WITH_ENTRIES && !message.entries.isEmpty()) {
             counters.count(APPENDS_SYNCED_FIRST);
         }
         replica.quiescence.stamp(message);
-        Urgency urgency = message.getRejected() ? Urgency.ROUND : urgency(message);
-        peers.send(message.setUnhurried(urgency != Urgency.ROUND).build(), urgency);
+        Urgency urgency = message.rejected ? Urgency.ROUND : urgency(message);
+        message.unhurried = urgency != Urgency.ROUND;
+        peers.send(message, urgency);
     }
 
-    private Urgency urgency(RaftMessage.Builder message) {
-        return switch (message.getType()) {
+    private Urgency urgency(Message message) {
+        return switch (message.type) {
             case APPEND -> {
-                if (message.getEntriesCount() > 0) {
+                if (!message.entries.isEmpty()) {
                     // One follower is enough only if it learns of the leader's sync too, and so can expose an old disk.
-                    boolean synced = message.getSynced() == message.getIndex() + message.getEntriesCount();
-                    yield synced && replica.kind() == RangeKind.HOME && !isPrompt(message.getTo())
+                    boolean synced = message.synced == message.lastIndex();
+                    yield synced && replica.kind() == RangeKind.HOME && !isPrompt(message.to)
                             ? Urgency.TICK
                             : Urgency.ROUND;
                 }
                 // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
-                yield replica.kind() == RangeKind.HOME || message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+                yield replica.kind() == RangeKind.HOME || message.unhurried ? Urgency.BEAT : Urgency.ROUND;
             }
             case APPEND_REPLY -> {
                 boolean awaited = awaitedIndex != 0;
-                awaitedIndex = message.getIndex() < awaitedIndex ? awaitedIndex : 0;
+                awaitedIndex = message.index < awaitedIndex ? awaitedIndex : 0;
                 yield awaited ? Urgency.ROUND : Urgency.TICK;
             }
-            case HEARTBEAT -> message.getUnhurried() ? Urgency.BEAT : Urgency.ROUND;
+            case HEARTBEAT -> message.unhurried ? Urgency.BEAT : Urgency.ROUND;
             case HEARTBEAT_REPLY -> {
                 boolean awaited = replyAwaited;
                 replyAwaited = false;
@@ -149,9 +151,9 @@ final class RaftOutput implements Output {
     }
 
     @Override
-    public void persist(RaftState change, long token) {
-        boolean hasEntries = change.getEntriesCount() > 0;
-        store.log(replica, withoutHearsay(change), syncMonitor.watch(() -> {
+    public void persist(long after, long token) {
+        boolean hasEntries = after < raft.lastIndex();
+        store.log(replica, after, syncMonitor.watch(() -> {
             if (hasEntries && isBehind()) {
                 withheldToken = token;
             } else {
@@ -178,16 +180,5 @@ final class RaftOutput implements Output {
         return !raft.isLeader()
                 && replica.applied() < raft.commit()
                 && (store.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);
-    }
-
-    /** The batch of the log has the hearsay of all its entries once, and only what is news. */
-    private static RaftState withoutHearsay(RaftState change) {
-        RaftState.Builder bare = change.toBuilder();
-        for (int i = 0; i < change.getEntriesCount(); i++) {
-            if (change.getEntries(i).getHearsayCount() > 0) {
-                bare.setEntries(i, change.getEntries(i).toBuilder().clearHearsay());
-            }
-        }
-        return bare.build();
     }
 }

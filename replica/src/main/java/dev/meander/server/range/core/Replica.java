@@ -8,6 +8,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
@@ -394,8 +395,8 @@ public final class Replica implements Member {
     }
 
     /** Turns down an offer of the lead. The leader takes no writes until it hears so. */
-    public void decline(RaftMessage offer) {
-        peers.to(Ids.nodeOf(offer.getFrom()))
+    public void decline(Message offer) {
+        peers.to(Ids.nodeOf(offer.from))
                 .addDeclined(Declined.newBuilder().setRange(id()).setReplica(self));
     }
 
@@ -409,8 +410,8 @@ public final class Replica implements Member {
         return raft.lastIndex() < leaderLogBase;
     }
 
-    public void receive(RaftMessage message) {
-        if (message.getType() == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined())) {
+    public void receive(Message message) {
+        if (message.type == RaftMessage.Type.CAMPAIGN_NOW && (isStalledForRows() || isQuarantined())) {
             // It could serve nothing until its rows are in.
             decline(message);
             return;
@@ -423,10 +424,10 @@ public final class Replica implements Member {
         settleAccount();
         quiescence.received(message, peers.ticks());
         raftOutput.received(message);
-        if (message.getFrom() == raft.leader()) {
-            complete = Math.max(complete, message.getComplete());
-            leaderLogBase = message.getLogBase();
-            if (message.getType() == RaftMessage.Type.HEARTBEAT && kind == RangeKind.GROUND) {
+        if (message.from == raft.leader()) {
+            complete = Math.max(complete, message.complete);
+            leaderLogBase = message.logBase;
+            if (message.type == RaftMessage.Type.HEARTBEAT && kind == RangeKind.GROUND) {
                 lease.heard(message);
             }
         }
@@ -585,6 +586,11 @@ public final class Replica implements Member {
         @Override
         public void send(long leader, ReaderReport.Builder report, Urgency urgency) {
             peers.to(Ids.nodeOf(leader), urgency).addReports(report);
+        }
+
+        @Override
+        public void sendApplied(long leader) {
+            peers.sendApplied(Ids.nodeOf(leader), id(), self, raft.term(), applied());
         }
     }
 }

@@ -13,7 +13,6 @@ import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskProgress;
-import dev.meander.wire.RaftState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,8 @@ public interface ReplicaHost extends PairGate.Records {
         /** Has the next checkpoint write the replica's record. */
         void changed(Replica replica);
 
-        void log(Replica replica, RaftState change, Runnable synced);
+        /** Logs its term and vote, and its entries after this index. */
+        void log(Replica replica, long after, Runnable synced);
 
         /** Runs the task once everything so far is in a durable checkpoint. */
         void checkpointSoon(Runnable durable);

@@ -58,7 +58,7 @@ final class PendingSplit {
     }
 
     private static List<RangeDescriptor> partsAt(Raft raft, long index) {
-        return Commands.of(raft.entry(index)).getSplit().getPartsList();
+        return Commands.of(raft.entry(index).command).getSplit().getPartsList();
     }
 
     private static boolean exists(RangeDescriptor part, ClusterMap map) {

@@ -1,9 +1,9 @@
 package dev.meander.server.range.state;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.protocol.UnknownFields;
 import dev.meander.wire.Command;
-import dev.meander.wire.LogEntry;
 import java.io.UncheckedIOException;
 
 /** Reads the commands in a range's log. */
@@ -16,10 +16,10 @@ public final class Commands {
      * The command shares the entry's bytes. One that is not wholly understood throws, which halts the server: other
      * replicas would apply what this one passed over.
      */
-    public static Command of(LogEntry entry) {
+    public static Command of(ByteString logged) {
         try {
-            Command command = COMMANDS.parseWithout(entry.getCommand());
-            String unknown = COMMANDS.dropped(command, entry.getCommand());
+            Command command = COMMANDS.parseWithout(logged);
+            String unknown = COMMANDS.dropped(command, logged);
             if (unknown != null) {
                 throw new IllegalStateException("the log holds a command that this release does not know (" + unknown
                         + "); start this server with the release that the others run");

@@ -24,7 +24,6 @@ import dev.meander.wire.LogBatch;
 import dev.meander.wire.MapReply;
 import dev.meander.wire.Members;
 import dev.meander.wire.NodeRecord;
-import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.ReplicaRecord;
 import dev.meander.wire.Server;
@@ -78,6 +77,7 @@ public final class Persistence implements ReplicaHost.Store {
     public final DiskWork work;
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
+    private final LogRecords records = new LogRecords();
     private final EntryRecords entries = new EntryRecords();
 
     /** By range: its replica at the last durable checkpoint, of those since the server started. */
@@ -87,7 +87,6 @@ public final class Persistence implements ReplicaHost.Store {
     private List<Runnable> onDurable = new ArrayList<>();
     private LogBatch.Builder batch = LogBatch.newBuilder();
     private List<Runnable> onSynced = new ArrayList<>();
-    private int batchBytes;
     private long cluster;
     private long grantsRevision;
     private boolean full;
@@ -267,13 +266,13 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     @Override
-    public void log(Replica replica, RaftState change, Runnable synced) {
+    public void log(Replica replica, long after, Runnable synced) {
         changed(replica);
-        batch.addRecords(LogBatch.Record.newBuilder().setRange(replica.id()).setChange(change));
+        int before = records.bytes();
+        records.add(replica.id(), replica.raft(), after);
         onSynced.add(synced);
-        batchBytes += change.getSerializedSize();
-        loggedBytes += change.getSerializedSize();
-        if (batchBytes > MAX_LOG_BATCH_BYTES) {
+        loggedBytes += records.bytes() - before;
+        if (records.bytes() > MAX_LOG_BATCH_BYTES) {
             flushLog();
         }
     }
@@ -292,13 +291,12 @@ public final class Persistence implements ReplicaHost.Store {
             batch.setVersion(services.version().current())
                     .setCausalNanos(services.calls().causalClock().now());
             long logged = loggedBytes;
-            disk.append(batch.build().toByteArray(), () -> {
+            disk.append(records.takeWith(batch.build()), () -> {
                 syncedBytes = logged;
                 callbacks.forEach(Runnable::run);
             });
             batch = LogBatch.newBuilder();
             onSynced = new ArrayList<>();
-            batchBytes = 0;
         }
     }
 
@@ -472,7 +470,7 @@ public final class Persistence implements ReplicaHost.Store {
             savedReplicas.put(replica.id(), new Saved(index, Wire.span(range), range.getMembers()));
         }
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
-            log(replica, RaftState.getDefaultInstance(), () -> {
+            onSynced.add(() -> {
                 replica.savedGeneration = range.getGeneration();
                 replica.reportFrozen();
             });

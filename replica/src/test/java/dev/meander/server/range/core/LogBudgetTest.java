@@ -3,6 +3,7 @@ package dev.meander.server.range.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.meander.raft.Message;
 import dev.meander.raft.Raft;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
@@ -113,8 +114,8 @@ class LogBudgetTest {
             account = room.open(raft, false);
         }
 
-        RaftMessage append(long commit) {
-            return RaftMessage.newBuilder()
+        Message append(long commit) {
+            return Message.of(RaftMessage.newBuilder()
                     .setType(RaftMessage.Type.APPEND)
                     .setFrom(1)
                     .setTerm(1)
@@ -122,12 +123,12 @@ class LogBudgetTest {
                     .setLogTerm(1)
                     .setCommit(commit)
                     .addEntries(ENTRY)
-                    .build();
+                    .build());
         }
 
         /** Is sent one committed entry. */
         boolean take() {
-            RaftMessage append = append(raft.lastIndex() + 1);
+            Message append = append(raft.lastIndex() + 1);
             account.settle(applied, stopped);
             boolean taken = account.admits(append);
             if (taken) {

@@ -10,6 +10,7 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
 import dev.meander.protocol.Versions;
+import dev.meander.raft.Message;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.ClusterVersion;
@@ -21,7 +22,6 @@ import dev.meander.server.config.Settings;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.Members;
-import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.StepRequest;
@@ -160,10 +160,10 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     }
 
     @Override
-    public void send(RaftMessage.Builder message) {}
+    public void send(Message message) {}
 
     @Override
-    public void persist(RaftState change, long token) {
+    public void persist(long after, long token) {
         unsynced.add(token);
     }
 
