@@ -60,6 +60,16 @@
  * t and before it voted, and says so by rule 5. If the members have changed so far that the two do not meet, the
  * candidate itself has heard a leader that was elected after t, or was created later.
  *
+ * <p><b>Caretakers (rules 8 and 9).</b> A new leader grants nothing until it has committed in its term. It never does if its only
+ * follower is too full to take the entry, and searches would fail though two replicas run. But its log has all that was ever committed. If it
+ * has applied every change in that log, no state is newer than its own, and rule 4 shows that no later term has begun. With a change
+ * unapplied it could miss an acknowledged write. And it must be a reader, since later leaders wait for no others.
+ *
+ * <p>That last condition rests on the caretaker's list of readers, which may be overtaken. Suppose A logs an entry in term 2 that takes B off
+ * the list, and stops before anyone has it. B leads term 3 as caretaker, and commits nothing. A wins term 4, since its log is no older than
+ * its voter's, and commits the entry. It then sees no reader B, and acknowledges a write while B still answers. Rule 9 makes A wait for that
+ * lease before it wins.
+ *
  * <p><b>Clocks.</b> Those who wait allow for {@link dev.meander.protocol.Clocks#DRIFT}, and a clock that stands still
  * only makes them wait longer. A holder whose clock stands still would trust its lease for too long. But the leader's
  * causal clock is past the lease's end when it stops waiting, and by rule 7 so are a quorum's before anything is
