@@ -1,6 +1,5 @@
 package dev.meander.client.internal.feed;
 
-import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
@@ -121,7 +120,7 @@ final class Interval {
     long cellForMilestone(List<Span> ground) {
         return (records.isEmpty()
                         ? ground.get(0).start()
-                        : Iterables.getLast(records).key())
+                        : records.get(records.size() - 1).key())
                 .cell();
     }
 
