@@ -72,7 +72,7 @@ public final class ApplyBenchmark {
                     .build();
             bytes -= thread.getCurrentThreadAllocatedBytes();
             nanos -= System.nanoTime();
-            Object result = state.apply(Commands.of(entry), changes);
+            Object result = state.apply(Commands.of(entry.getCommand()), changes);
             nanos += System.nanoTime();
             bytes += thread.getCurrentThreadAllocatedBytes();
             return requireNonNull(result);
