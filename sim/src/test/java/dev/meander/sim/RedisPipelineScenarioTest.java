@@ -56,7 +56,7 @@ class RedisPipelineScenarioTest {
         assertThat(caller.call("GEOADD bikes 2 48 a")).containsExactly(":1");
         long until = stage.world.now() + 100 * MILLIS;
         stage.cluster.network.setCensor(
-                message -> message.hasFetch() && stage.world.now() < until ? Message.getDefaultInstance() : message);
+                message -> message.hasLocate() && stage.world.now() < until ? Message.getDefaultInstance() : message);
 
         assertThat(caller.callAndPing("GEODIST bikes a a", "ZREM bikes a")).containsExactly("$6", "0.0000", ":1");
     }
