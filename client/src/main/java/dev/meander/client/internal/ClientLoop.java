@@ -21,14 +21,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import dev.meander.client.internal.routing.ReadsInFlight;
 
 /** One thread of a client, with connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
     /** Longer than it takes to wake a thread, so only a busy one lags by as much. */
     private static final double BEHIND_NANOS = 150_000;
-
-    /** Reads that share a thread wait for each other at both ends, for some tens of microseconds each. */
-    private static final double MANY_READS = 2;
 
     /** At most so many calls that are made together may share one wake-up of the thread, and its system calls. */
     private static final int MAX_BATCH = 16;
@@ -164,7 +162,7 @@ public final class ClientLoop {
         return paging
                 + Math.max(
                         readIntake.waitedNanos() / BEHIND_NANOS,
-                        (readIntake.size() + session.reads.running()) / MANY_READS);
+                        (readIntake.size() + session.reads.running()) / cluster().peers.harmlessReads());
     }
 
     boolean hasBacklog() {
@@ -176,7 +174,7 @@ public final class ClientLoop {
     boolean isGathering() {
         long waiting = readIntake.size();
         return waiting > 0
-                && waiting < Math.min(MAX_BATCH, MANY_READS + session.reads.running())
+                && waiting < Math.min(MAX_BATCH, ReadsInFlight.MIN_READS + session.reads.running())
                 && readIntake.waitedNanos() < BEHIND_NANOS;
     }
 

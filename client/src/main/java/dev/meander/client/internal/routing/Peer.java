@@ -18,6 +18,9 @@ public final class Peer {
     /** A figure that is this old counts for no more than one new sample. */
     private static final long STALE_NANOS = 100_000_000;
 
+    /** In percent. Below it a read seldom waits for another at the server. */
+    private static final int LIGHT_LOAD = 35;
+
     /** The server through which this one is called, or null if it is called directly. */
     public final @Nullable Peer relay;
     /** The same server as seen through each relay that has been tried. */
@@ -132,6 +135,10 @@ public final class Peer {
     /** How busy it says that it is, 0 to 100. */
     public void reportLoad(int load) {
         this.load = load;
+    }
+
+    boolean isLightlyLoaded() {
+        return load < LIGHT_LOAD;
     }
 
     /** How long its last few small reads and pings have taken. */

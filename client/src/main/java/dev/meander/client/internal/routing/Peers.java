@@ -36,6 +36,12 @@ public final class Peers {
 
     private static final long MIN_SLOW_NANOS = 2_000_000;
 
+    /** Linux holds back a bare acknowledgement for 40 ms, in case data comes for it to ride on. */
+    private static final long DELAYED_ACK_NANOS = 38_000_000;
+
+    /** Among up to so many servers, links are seldom idle, and a liking for the last ones used would leave others unused. */
+    private static final int FEW_SERVERS = 12;
+
     public final Stamps stamps;
     public final PastClock pastClock = new PastClock();
     public final ExtraRequests extras;
@@ -61,6 +67,7 @@ public final class Peers {
 
     private final ReadWindow window = new ReadWindow();
     private volatile long pagingUntilNanos;
+    private final ReadsInFlight inFlight = new ReadsInFlight();
 
     Peers(Loop loop, Calls calls, Calls reads, ClusterMap map, HedgeDelay hedgeDelay, Stamps stamps) {
         this.map = map;
@@ -163,11 +170,24 @@ public final class Peers {
         }
         if (timed) {
             peer.observe(now - sent, slowNanos(), now);
+            inFlight.observe(now - sent, listed.size());
         }
     }
 
     public boolean hasRoomForReads() {
         return window.hasRoom(loop.nanos());
+    }
+
+    /** See {@link ReadsInFlight}. From any thread. */
+    public double harmlessReads() {
+        return inFlight.harmlessReads();
+    }
+
+    /** Whether a request on the read link now would carry the acknowledgement of its last reply, and so save a packet. */
+    boolean savesPacket(Peer peer, long now) {
+        return listed.size() > FEW_SERVERS
+                && peer.detector.owed() == 0
+                && now - peer.detector.heardNanos() < DELAYED_ACK_NANOS;
     }
 
     /** Whether a page of a large answer is on its way, for which small reads would wait at both ends. From any thread. */
