@@ -42,6 +42,9 @@ final class ManyServers implements Network {
     private long queuedUntilNanos;
     long messages;
 
+    /** Those of the client's TCP that have waited in vain for a message to ride on. */
+    long bareAcks;
+
     /** {@code rate} is the searches a second by which {@link Trouble#NARROW} is sized. */
     ManyServers(int rate) {
         this.rate = rate;
@@ -118,6 +121,7 @@ final class ManyServers implements Network {
         private final Handler handler;
         private long heldUntilNanos;
         private boolean closed;
+        private long ackDueNanos;
 
         MockLink(FakeServer server, Handler handler) {
             this.server = server;
@@ -131,6 +135,8 @@ final class ManyServers implements Network {
         @Override
         public void send(Message request) {
             messages += closed ? 0 : 1;
+            bareAcks -= loop.nanos() < ackDueNanos ? 1 : 0;
+            ackDueNanos = 0;
             if (suffers(Trouble.SERVER_DEAD, Trouble.ZONE_DEAD)) {
                 close();
             }
@@ -141,6 +147,9 @@ final class ManyServers implements Network {
             heldUntilNanos = Math.max(heldUntilNanos, loop.nanos() + delayNanos());
             loop.schedule(heldUntilNanos - loop.nanos(), () -> {
                 if (!closed) {
+                    boolean second = loop.nanos() < ackDueNanos;
+                    bareAcks += second ? 0 : 1;
+                    ackDueNanos = second ? 0 : loop.nanos() + 40 * MS;
                     handler.received(this, reply);
                 }
             });
