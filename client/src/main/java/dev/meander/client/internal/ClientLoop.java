@@ -10,6 +10,7 @@ import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.feed.Watches;
 import dev.meander.client.internal.routing.Cluster;
+import dev.meander.client.internal.routing.ReadsInFlight;
 import dev.meander.client.internal.routing.Stamps;
 import dev.meander.client.internal.write.PendingWrite;
 import dev.meander.client.internal.write.WriteSpec;
@@ -21,7 +22,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import dev.meander.client.internal.routing.ReadsInFlight;
 
 /** One thread of a client, with connections of its own. A call stays on the thread that started it. */
 public final class ClientLoop {
@@ -162,7 +162,8 @@ public final class ClientLoop {
         return paging
                 + Math.max(
                         readIntake.waitedNanos() / BEHIND_NANOS,
-                        (readIntake.size() + session.reads.running()) / cluster().peers.harmlessReads());
+                        (readIntake.size() + session.reads.running())
+                                / cluster().peers.harmlessReads());
     }
 
     boolean hasBacklog() {
