@@ -37,6 +37,7 @@ class FlatFrameTest {
             .setCall(7)
             .setCluster(-8)
             .setTimeoutMs(900)
+            .setGrant("partner")
             .setQuery(QUERY)
             .build();
     private static final FlatReply.Header HEADER = new FlatReply.Header(7, -8, 5, Warmth.WARMING, 70_000, 11, 12);
@@ -113,7 +114,7 @@ class FlatFrameTest {
                 .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                 .build();
         client.run(() -> new FlatRequest(
-                        7, 8, 0, QUERY.toBuilder().setUnknownFields(later).build(), true)
+                        7, 8, 0, "", QUERY.toBuilder().setUnknownFields(later).build(), true)
                 .sendOn(link));
 
         Message reply = next(client.received);

@@ -215,16 +215,22 @@ public final class Calls {
      * needs one. See {@link FlatRequest}.
      */
     public long call(
-            String address, @Nullable QueryRequest query, int timeoutMs, long deadlineNanos, FlatReplies onReply) {
+            String address,
+            @Nullable QueryRequest query,
+            int timeoutMs,
+            String grant,
+            long deadlineNanos,
+            FlatReplies onReply) {
         Connection connection = connection(address);
         if (!connection.open || !connection.link.writable() || !connection.link.carriesFlatFrames()) {
-            Message.Builder request = new FlatRequest(0, cluster, timeoutMs, query, true).toMessage().toBuilder();
+            Message.Builder request =
+                    new FlatRequest(0, cluster, timeoutMs, grant, query, true).toMessage().toBuilder();
             call(address, request, deadlineNanos - loop.nanos(), onReply);
             return request.getCall();
         }
         long id = begin(connection, deadlineNanos, onReply);
         connection.used = true;
-        new FlatRequest(id, cluster, timeoutMs, query, true).sendOn(connection.link);
+        new FlatRequest(id, cluster, timeoutMs, grant, query, true).sendOn(connection.link);
         return id;
     }
 

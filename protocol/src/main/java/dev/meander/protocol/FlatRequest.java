@@ -1,5 +1,7 @@
 package dev.meander.protocol;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -12,17 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A ping, or a <em>plain search</em>: the first request of a search, which its client expects one server to answer whole. The frame is
- * the kind (1 byte), the timeout (4), the call (8), the cluster (8), and any query.
+ * the kind (1 byte), the timeout (4), the call (8), the cluster (8), the grant's length (1), the grant, and any query.
  *
+ * @param grant as in a message: empty, or up to 64 characters of ASCII
  * @param query null for a ping
  * @param understood false if the query has fields of a later release
  */
 public record FlatRequest(
-        long call, long cluster, int timeoutMs, @Nullable QueryRequest query, boolean understood) implements Flat {
+        long call,
+        long cluster,
+        int timeoutMs,
+        String grant,
+        @Nullable QueryRequest query,
+        boolean understood) implements Flat {
     /** The window of notes that a client asks for when it expects no other reply. */
     public static final long SOLE_WINDOW = 1;
 
-    private static final int HEADER_BYTES = 21;
+    private static final int HEADER_BYTES = 22;
 
     /** So that it needs no account of its memory, and its polygon is quick to build. */
     private static final int MAX_QUERY_BYTES = Areas.SMALL_POLYGON_BYTES;
@@ -40,6 +48,9 @@ public record FlatRequest(
                 + (message.getTimeoutMs() == 0
                         ? 0
                         : CodedOutputStream.computeUInt32Size(Message.TIMEOUT_MS_FIELD_NUMBER, message.getTimeoutMs()))
+                + (message.getGrant().isEmpty()
+                        ? 0
+                        : CodedOutputStream.computeStringSize(Message.GRANT_FIELD_NUMBER, message.getGrant()))
                 + CodedOutputStream.computeMessageSize(
                         message.getBodyCase().getNumber(), search ? message.getQuery() : message.getPing());
         return message.getCall() != 0 && message.getCluster() != 0 && carried == message.getSerializedSize()
@@ -47,6 +58,7 @@ public record FlatRequest(
                         message.getCall(),
                         message.getCluster(),
                         message.getTimeoutMs(),
+                        message.getGrant(),
                         search ? message.getQuery() : null,
                         true)
                 : null;
@@ -65,11 +77,14 @@ public record FlatRequest(
         int timeoutMs = in.getInt();
         long call = in.getLong();
         long cluster = in.getLong();
+        byte[] name = new byte[Byte.toUnsignedInt(in.get())];
+        in.get(name);
+        String grant = name.length == 0 ? "" : new String(name, US_ASCII);
         if (in.remaining() > (search ? MAX_QUERY_BYTES : 0)) {
             throw new IllegalArgumentException("a flat request is too long");
         }
         if (!search) {
-            return new FlatRequest(call, cluster, timeoutMs, null, true);
+            return new FlatRequest(call, cluster, timeoutMs, grant, null, true);
         }
         try {
             ByteString bytes =
@@ -77,19 +92,23 @@ public record FlatRequest(
             QueryRequest query = QUERIES.parseWithout(bytes);
             boolean understood = QUERIES.dropped(query, bytes) == null;
             return new FlatRequest(
-                    call, cluster, timeoutMs, understood ? query : QueryRequest.parseFrom(bytes), understood);
+                    call, cluster, timeoutMs, grant, understood ? query : QueryRequest.parseFrom(bytes), understood);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("a flat frame holds no valid query: " + e.getMessage());
         }
     }
 
     public int bytes() {
-        return HEADER_BYTES + (query == null ? 0 : query.getSerializedSize());
+        return HEADER_BYTES + grant.length() + (query == null ? 0 : query.getSerializedSize());
     }
 
     public void sendOn(Link link) {
         ByteBuffer out = link.beginFlat(bytes());
         out.put(query == null ? PING : SEARCH).putInt(timeoutMs).putLong(call).putLong(cluster);
+        out.put((byte) grant.length());
+        if (!grant.isEmpty()) {
+            out.put(grant.getBytes(US_ASCII));
+        }
         if (query != null) {
             out.put(query.toByteArray());
         }
@@ -98,8 +117,11 @@ public record FlatRequest(
 
     @Override
     public Message toMessage() {
-        Message.Builder message =
-                Message.newBuilder().setCall(call).setCluster(cluster).setTimeoutMs(timeoutMs);
+        Message.Builder message = Message.newBuilder()
+                .setCall(call)
+                .setCluster(cluster)
+                .setTimeoutMs(timeoutMs)
+                .setGrant(grant);
         return (query == null ? message.setPing(Ping.getDefaultInstance()) : message.setQuery(query)).build();
     }
 }

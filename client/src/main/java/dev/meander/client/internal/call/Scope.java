@@ -150,15 +150,14 @@ public final class Scope {
         return this;
     }
 
-    public boolean isForGrant() {
-        return !grant.isEmpty();
-    }
-
     /** Tells the server whose read it is. */
     public void nameGrant(Message.Builder read) {
-        if (!grant.isEmpty() && cluster.feed.clusterVersion() >= Protocol.SINCE_0_7) {
-            read.setGrant(grant);
-        }
+        read.setGrant(grantToName());
+    }
+
+    /** Empty if there is none, or if the servers may not know the field. */
+    public String grantToName() {
+        return !grant.isEmpty() && cluster.feed.clusterVersion() >= Protocol.SINCE_0_7 ? grant : "";
     }
 
     public StageTimes<ClientStage> stages() {

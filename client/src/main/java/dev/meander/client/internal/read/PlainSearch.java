@@ -86,7 +86,7 @@ final class PlainSearch implements Calls.FlatReplies {
     private static boolean start(
             Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
         Cluster cluster = scope.cluster;
-        if (!(search.area instanceof Circle circle) || scope.isForGrant()) {
+        if (!(search.area instanceof Circle circle)) {
             return false;
         }
         Route route = cluster.map.route(new Key(circle.cell(), 0));
@@ -129,7 +129,7 @@ final class PlainSearch implements Calls.FlatReplies {
         }
         trace.asked(peer, false);
         trace.visited(route);
-        call = cluster.peers.search(peer, request, sentNanos, scope.options.timeout(), this);
+        call = cluster.peers.search(peer, request, scope.grantToName(), sentNanos, scope.options.timeout(), this);
         Peer warming = cluster.replicas.mirror(route, peer);
         if (warming != null) {
             cluster.peers.sendCopy(warming, Message.newBuilder().setQuery(request));

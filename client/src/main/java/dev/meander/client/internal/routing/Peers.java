@@ -98,14 +98,20 @@ public final class Peers {
     }
 
     /** As {@link #read}, for a {@link FlatRequest#isPlain plain} search that goes straight to its server. Returns the call's number. */
-    public long search(Peer peer, QueryRequest query, long now, Duration timeout, Calls.FlatReplies onReply) {
-        return readFlat(peer, query, now, timeout.toNanos(), onReply);
+    public long search(
+            Peer peer, QueryRequest query, String grant, long now, Duration timeout, Calls.FlatReplies onReply) {
+        return readFlat(peer, query, grant, now, timeout.toNanos(), onReply);
     }
 
     private long readFlat(
-            Peer peer, @Nullable QueryRequest query, long sent, long timeoutNanos, Calls.FlatReplies onReply) {
+            Peer peer,
+            @Nullable QueryRequest query,
+            String grant,
+            long sent,
+            long timeoutNanos,
+            Calls.FlatReplies onReply) {
         sentRead(peer, true, query == null, sent);
-        return reads.call(peer.server.getAddress(), query, 0, sent + timeoutNanos, new Calls.FlatReplies() {
+        return reads.call(peer.server.getAddress(), query, 0, grant, sent + timeoutNanos, new Calls.FlatReplies() {
             @Override
             public void accept(Message reply) {
                 endedRead(peer, sent, true, reply);
@@ -248,7 +254,7 @@ public final class Peers {
 
     /** Of a server that is called directly. */
     void pingWitness(Peer peer, Calls.FlatReplies onReply) {
-        readFlat(peer, null, loop.nanos(), PING_TIMEOUT_NANOS, onReply);
+        readFlat(peer, null, "", loop.nanos(), PING_TIMEOUT_NANOS, onReply);
     }
 
     private void ping(Peer peer, Consumer<Message> onReply) {
