@@ -2,7 +2,7 @@ package dev.meander.index;
 
 import dev.meander.geo.Box;
 
-/** A sieve for a box, whose own test of a row is cheap enough. */
+/** A sieve for a box. Only rows that round to the same line of their block's grid as an edge does are tested exactly. */
 final class BoxSieve extends Sieve {
     private final Box box;
 
@@ -17,11 +17,8 @@ final class BoxSieve extends Sieve {
         }
         boolean westOfIt = Boxes.east(boxes, slot) < box.west();
         boolean eastOfIt = Boxes.west(boxes, slot) > box.east();
-        boolean hasOtherSpellings = Boxes.south(boxes, slot) == -90
-                || Boxes.north(boxes, slot) == 90
-                || Boxes.west(boxes, slot) == -180
-                || Boxes.east(boxes, slot) == 180;
-        return !hasOtherSpellings && (box.west() <= box.east() ? westOfIt || eastOfIt : westOfIt && eastOfIt);
+        return !hasOtherSpellings(boxes, slot)
+                && (box.west() <= box.east() ? westOfIt || eastOfIt : westOfIt && eastOfIt);
     }
 
     @Override
@@ -35,6 +32,33 @@ final class BoxSieve extends Sieve {
 
     @Override
     long select(Branch branch, int slot, long candidates) {
-        return settle((Block) branch.children[slot], candidates, box::contains);
+        Block block = (Block) branch.children[slot];
+        if (hasOtherSpellings(branch.boxes, slot)) {
+            return settle(block, candidates, box::contains);
+        }
+        int south = block.y(box.south());
+        int north = block.y(box.north());
+        int west = block.x(box.west());
+        int east = block.x(box.east());
+        boolean wraps = box.west() > box.east();
+        long possible = 0;
+        long sure = 0;
+        for (int row = block.size - 1; row >= 0; row--) {
+            int y = Columns.yOf(block.point(row));
+            int x = Columns.xOf(block.point(row));
+            int across = wraps ? Math.max(x - west, east - x) : Math.min(x - west, east - x);
+            // By how many lines it is inside. Signs take the place of branches, which an edge would make unpredictable.
+            int depth = Math.min(Math.min(y - south, north - y), across);
+            possible = possible << 1 | ~depth >>> 31;
+            sure = sure << 1 | -depth >>> 31;
+        }
+        return (candidates & sure) | settle(block, candidates & possible & ~sure, box::contains);
+    }
+
+    private static boolean hasOtherSpellings(double[] boxes, int slot) {
+        return Boxes.south(boxes, slot) == -90
+                || Boxes.north(boxes, slot) == 90
+                || Boxes.west(boxes, slot) == -180
+                || Boxes.east(boxes, slot) == 180;
     }
 }

@@ -62,6 +62,27 @@ abstract sealed class Columns extends Node permits Block {
         return Integer.BYTES + MOST_SLOT_BYTES * Block.MAX_ROWS + (long) Rows.HEADER_BYTES * rows + bytes;
     }
 
+    int point(int row) {
+        return (int) INT.get(data, Integer.BYTES * row);
+    }
+
+    static int yOf(int point) {
+        return point >>> Character.SIZE;
+    }
+
+    static int xOf(int point) {
+        return (char) point;
+    }
+
+    /** The nearest line of the grid, or the one just off it. It never falls as the latitude rises. */
+    int y(double lat) {
+        return line((lat - south) / latStep);
+    }
+
+    int x(double lon) {
+        return line((lon - west) / lonStep);
+    }
+
     /** Also for the row after the last. */
     int headAt(int row) {
         return (char) start(row);
@@ -430,9 +451,13 @@ abstract sealed class Columns extends Node permits Block {
 
     /** False if the row is off the grid. */
     private boolean setPoint(int row) {
-        double y = Math.rint((lat(row) - south) / latStep);
-        double x = Math.rint((lon(row) - west) / lonStep);
-        INT.set(data, Integer.BYTES * row, (int) y << Character.SIZE | (int) x);
-        return y >= 0 && y <= GRID_STEPS && x >= 0 && x <= GRID_STEPS;
+        int y = y(lat(row));
+        int x = x(lon(row));
+        INT.set(data, Integer.BYTES * row, y << Character.SIZE | x);
+        return (y | x) >>> Character.SIZE == 0;
+    }
+
+    private static int line(double steps) {
+        return Math.clamp((long) Math.rint(steps), -1, GRID_STEPS + 1);
     }
 }

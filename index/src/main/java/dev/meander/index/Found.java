@@ -21,11 +21,6 @@ public final class Found {
         hits = new Hits(search.withValues(), search.withAttributes());
     }
 
-    /** The distance of the last row if a limit was reached, how far the search came if it gave up, and else the area's radius. */
-    public double radiusMeters() {
-        return radiusMeters;
-    }
-
     /** It and the following are as in a {@link dev.meander.wire.QueryReply}. */
     public boolean pageFull() {
         return pageFull;

@@ -146,7 +146,7 @@ final class Frontier {
         opened.straddling = straddles ? Long.lowestOneBit(wanted) | Long.highestOneBit(wanted) : 0;
         long left = selection.notPassed(branch, wanted);
         int[] unread = opened.unread;
-        ruler.scoreChildren(branch, unread, 0);
+        ruler.scoreChildren(branch, unread);
         for (int slot = 0; slot < unread.length; slot++) {
             unread[slot] = (unread[slot] & ~SLOT_MASK) | slot | (READ & ((int) (left >>> slot & 1) - 1));
         }

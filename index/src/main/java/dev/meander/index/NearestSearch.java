@@ -50,9 +50,15 @@ final class NearestSearch {
         this.answered = answered;
     }
 
-    /** Returns the distance of the last row if the limit was reached, how far it had come if it {@link #gaveUp}, and otherwise the circle's radius. */
-    double run(Survey survey) {
+    /**
+     * Returns how far it had come if it {@link #gaveUp}, and otherwise a distance that no row exceeds. That is the circle's
+     * radius unless the limit was reached.
+     *
+     * @param measuresLast whether it must then be exactly the last row's distance, which costs a cache miss
+     */
+    double run(Survey survey, boolean measuresLast) {
         double meters = takeNearest(survey);
+        meters = measuresLast && !gaveUp ? candidates.lastMeters() : meters;
         candidates.end();
         if (absent.isEmpty()) {
             return meters;
@@ -79,7 +85,7 @@ final class NearestSearch {
                 candidates.trim();
                 if (candidates.reachMeters() <= horizon) {
                     candidates.finish();
-                    return candidates.lastMeters();
+                    return candidates.reachMeters();
                 }
                 widen(survey);
             } else if (selection.work() > MAX_WORK + limit) {

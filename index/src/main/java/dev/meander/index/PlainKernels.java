@@ -66,8 +66,8 @@ final class PlainKernels implements Kernels {
 
     private static float square(byte[] points, int row, Plane plane) {
         int point = (int) INT.get(points, Integer.BYTES * row);
-        float y = (point >>> Character.SIZE) * plane.yStep + plane.y;
-        float x = (char) point * plane.xStep + plane.x;
+        float y = Columns.yOf(point) * plane.yStep + plane.y;
+        float x = Columns.xOf(point) * plane.xStep + plane.x;
         return y * y + x * x;
     }
 }

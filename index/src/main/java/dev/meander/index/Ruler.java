@@ -115,8 +115,8 @@ final class Ruler {
         return 2 * error;
     }
 
-    /** From {@code at} on, writes for each child a score that is no higher than the distance of any position in its box. */
-    void scoreChildren(Branch branch, int[] scores, int at) {
+    /** Writes for each child a score that is no higher than the distance of any position in its box. */
+    void scoreChildren(Branch branch, int[] scores) {
         double[] boxes = branch.boxes;
         for (int slot = 0; slot < branch.size; slot++) {
             double west = Boxes.west(boxes, slot) - lon;
@@ -134,7 +134,7 @@ final class Ruler {
                             Boxes.west(boxes, slot),
                             Boxes.north(boxes, slot),
                             Boxes.east(boxes, slot));
-            scores[at + slot] = Math.max(0, Float.floatToRawIntBits((float) (meters * (1 - RELATIVE_SLACK) - SLACK)));
+            scores[slot] = Math.max(0, Float.floatToRawIntBits((float) (meters * (1 - RELATIVE_SLACK) - SLACK)));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.meander.index;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
-import dev.meander.geo.Circle;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
 import java.util.Collection;
@@ -35,21 +34,6 @@ public record Search(
                 request.getWhere(),
                 request.getAfter(),
                 request.getReadUpToList());
-    }
-
-    /** The first page of a circle, without a filter. */
-    public static Search plain(
-            Circle circle, List<String> layers, int limit, boolean withValues, boolean withAttributes, int pageBytes) {
-        return new Search(
-                circle,
-                distinct(layers),
-                limit,
-                withValues,
-                withAttributes,
-                pageBytes(pageBytes),
-                ByteString.EMPTY,
-                ByteString.EMPTY,
-                List.of());
     }
 
     private static Collection<String> distinct(List<String> layers) {

@@ -39,13 +39,14 @@ public final class Searcher {
      * Fills in the reply's rows or grid, answered, may_repeat, page_full, read_up_to and gave_up_at_m. The rows are valid until
      * the next search.
      *
-     * @return see {@link Found#radiusMeters}
+     * @return the distance of the last row if a limit was reached, how far it came if it gave up, and otherwise the area's radius
      */
     @SuppressWarnings("ByteBufferBackingArray") // It has a whole array.
     public double search(QueryRequest request, Area area, Ground ground, QueryReply.Builder reply) {
         Search search = Search.of(request, area);
-        Found found =
-                request.hasGridZoom() ? count(search, request.getGridZoom(), ground, reply) : find(search, ground);
+        Found found = request.hasGridZoom()
+                ? count(search, request.getGridZoom(), ground, reply)
+                : find(search, ground, true);
         if (found.gaveUp) {
             reply.setGaveUpAtM(found.radiusMeters);
             return found.radiusMeters;
@@ -73,6 +74,10 @@ public final class Searcher {
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
     public Found find(Search search, Ground ground) {
+        return find(search, ground, false);
+    }
+
+    private Found find(Search search, Ground ground, boolean measuresLast) {
         Found found = begin(search);
         if (search.limit() == 0) {
             AreaSearch page = new AreaSearch(search, kernels, found.hits, found.answered);
@@ -84,7 +89,7 @@ public final class Searcher {
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);
-            found.radiusMeters = nearest.run(new Survey(ground));
+            found.radiusMeters = nearest.run(new Survey(ground), measuresLast);
             found.gaveUp = nearest.gaveUp();
             if (found.hits.bytes() > MAX_NEAREST_BYTES) {
                 found.hits.makeBare();

@@ -16,8 +16,10 @@ final class VectorWarmUp {
     /** So long after searches have begun in earnest, the compiler has done its more urgent work. */
     private static final Duration DELAY = Duration.ofSeconds(8);
 
-    private static final Duration PAUSE = Duration.ofMillis(20);
-    private static final int MOST_RACES = 300;
+    /** It doubles after every eighth race, so that a compiler that is far behind gets a quarter of an hour. */
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
+
+    private static final int MOST_RACES = 100;
 
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
     private static volatile boolean done;
@@ -80,7 +82,7 @@ final class VectorWarmUp {
             if (won == loops.size()) {
                 return true;
             }
-            Uninterruptibles.sleepUninterruptibly(PAUSE);
+            Uninterruptibles.sleepUninterruptibly(FIRST_PAUSE.multipliedBy(1L << (race / 8)));
         }
         return false;
     }

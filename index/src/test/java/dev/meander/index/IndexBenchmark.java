@@ -192,7 +192,7 @@ final class IndexBenchmark {
         return search(QueryRequest.newBuilder().addAllLayers(List.of(layers)).setLimit(limit));
     }
 
-    /** Reads every page, and returns the bytes of their packs. */
+    /** Reads every page, and returns the bytes of their rows. */
     private Measured search(QueryRequest.Builder wanted) {
         QueryRequest request = wanted.build();
         return circle -> {

@@ -25,7 +25,7 @@ class RulerTest {
             Block block = (Block) root.children[0];
             Ruler ruler = new Ruler(circle, new PlainKernels());
             int[] scores = new int[Block.MAX_ROWS];
-            ruler.scoreChildren(root, scores, 0);
+            ruler.scoreChildren(root, scores);
             double boxMeters = Ruler.meters(scores[0]);
             long all = RowSets.first(block.size);
             assertEquals(all, ruler.scoreRows(root, 0, all, 3e7, scores));

@@ -45,7 +45,9 @@ class SearcherTest {
     private static final int SEEDS = Integer.getInteger("seeds", 120);
     private static final List<Span> ALL = List.of(Span.GROUND);
 
-    private final Searcher searcher = new Searcher();
+    /** {@code KernelsTest} shows that the plain set does the same. */
+    private final Searcher searcher = new Searcher(new VectorKernels());
+
     private int gaveUp;
 
     /** There, most rows are taken by their bounds alone. */

@@ -100,7 +100,6 @@ class FlatFrameTest {
         }
     }
 
-    /** Random bytes, as the packs of one layer with an empty name. */
     private static byte[] rowsOf(int bytes) {
         byte[] rows = new byte[bytes];
         new Random(bytes).nextBytes(rows);

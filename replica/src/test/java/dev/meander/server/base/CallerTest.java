@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Rows;
+import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.Note;
@@ -23,30 +28,50 @@ class CallerTest {
     void aReplyThatNoFrameCanHoldFailsOnlyItsOwnCall() {
         List<Message> sent = new ArrayList<>();
         List<Message> monitored = new ArrayList<>();
-        // Its only call without arguments asks for its version.
-        Link link = fake(
-                Link.class,
-                arguments -> arguments == null ? (Object) Integer.MAX_VALUE : sent.add((Message) arguments[0]));
-        VersionClock clock = new VersionClock(fake(Loop.class, _ -> 0L));
         Note note =
                 Note.newBuilder().setName(ByteString.copyFrom(new byte[600])).build();
 
-        new Caller(
-                        link,
-                        7,
-                        1,
-                        1,
-                        Warmth.WARM,
-                        clock,
-                        new CausalClock(fake(Loop.class, _ -> 0L)),
-                        Ticket.of("", null, 0, 0),
-                        monitored::add)
+        caller(Integer.MAX_VALUE, sent, monitored)
                 .accept(Message.newBuilder()
                         .setQueryReply(QueryReply.newBuilder().addAllNotes(Collections.nCopies(30_000, note))));
 
         assertThat(sent).hasSize(1).isEqualTo(monitored);
         assertThat(sent.getFirst().getCall()).isEqualTo(7);
         assertThat(sent.getFirst().getFailure().getCode()).isEqualTo(Failure.Code.TOO_LARGE);
+    }
+
+    @Test
+    void onlyALinkOfTheLastReleaseGetsItsRowsAsPacks() {
+        ItemName name = ItemName.of(new byte[] {'l'}, new byte[] {'a'});
+        QueryReply rows = QueryReply.newBuilder()
+                .setRowGroups(ByteString.copyFrom(RowGroup.of("l", List.of(Rows.of(name, 1, 2, 3, ByteString.EMPTY)))))
+                .build();
+        List<Message> sent = new ArrayList<>();
+
+        for (int version : List.of(Protocol.SINCE_0_7, Protocol.SINCE_0_7 - 1)) {
+            caller(version, sent, new ArrayList<>()).accept(Message.newBuilder().setQueryReply(rows));
+        }
+
+        assertThat(sent.getFirst().getQueryReply()).isEqualTo(rows);
+        assertThat(sent.getLast().getQueryReply().getRowGroups()).isEmpty();
+        assertThat(Version4Rows.toRowGroups(sent.getLast().getQueryReply())).isEqualTo(rows);
+    }
+
+    private static Caller caller(int linkVersion, List<Message> sent, List<Message> monitored) {
+        // Its only call without arguments asks for its version.
+        Link link = fake(
+                Link.class, arguments -> arguments == null ? (Object) linkVersion : sent.add((Message) arguments[0]));
+        Loop loop = fake(Loop.class, _ -> 0L);
+        return new Caller(
+                link,
+                7,
+                1,
+                1,
+                Warmth.WARM,
+                new VersionClock(loop),
+                new CausalClock(loop),
+                Ticket.of("", null, 0, 0),
+                monitored::add);
     }
 
     private static <T> T fake(Class<T> type, Function<Object[], Object> everyMethod) {
