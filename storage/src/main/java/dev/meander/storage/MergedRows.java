@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks some spans of several runs in order, giving the newest change of each row that no newer run has erased or culled. */
 final class MergedRows {
-    private static final PackedRow NO_ROW = PackedRow.at(new byte[PackedRow.HEADER_BYTES], 0);
+    private static final byte[] NO_ROW = new byte[PackedRow.HEADER_BYTES];
 
-    /** Neighbouring blocks are read together, up to this much. */
-    private static final int READ_BYTES = 64 << 10;
+    /** Among dozens of runs, what was read has left the cache before its turn. Fetching rows together overlaps the misses. */
+    private static final int FETCHED_BYTES = 2 << 10;
+
+    private static final int LINE_BYTES = 64;
 
     private static final byte[] EMPTY = {};
 
     private final SpanSet lost = new SpanSet();
+    private final ReadBuffers buffers = new ReadBuffers();
 
     // A binary heap. PriorityQueue cannot replace its top, and took twice the comparisons.
     private final Cursor[] heap;
@@ -55,7 +58,7 @@ final class MergedRows {
         return lost.spans();
     }
 
-    /** Deletions too. The row's bytes last until the next call. */
+    /** Deletions too. The row and its bytes last until the next call. */
     @Nullable
     PackedRow next() {
         if (size == 0) {
@@ -72,6 +75,11 @@ final class MergedRows {
     /** The run of the row that {@link #next} gave last. */
     Run source() {
         return Objects.requireNonNull(source);
+    }
+
+    /** Lets the thread's next walk use its arrays. No row may be read after this. */
+    void release() {
+        buffers.release();
     }
 
     private void siftDown(Cursor top) {
@@ -102,7 +110,14 @@ final class MergedRows {
         byte[] spare = EMPTY;
         int blockBytes;
         int at;
-        PackedRow row = NO_ROW;
+        int fetched;
+
+        /** Only keeps the compiler from dropping the reads that fetch. */
+        @SuppressWarnings("UnusedVariable")
+        int fetchedSum;
+
+        PackedRow row = PackedRow.at(NO_ROW, 0);
+        PackedRow spareRow = PackedRow.at(NO_ROW, 0);
         long cell;
 
         Cursor(Run run, int age, List<Span> visible, Culls culled) {
@@ -115,10 +130,14 @@ final class MergedRows {
         /** The row that it leaves stays intact until the next call. */
         boolean advance() {
             while (at < blockBytes || readBlock()) {
-                PackedRow candidate = PackedRow.at(block, at);
+                if (at + PackedRow.HEADER_BYTES > fetched) {
+                    fetch();
+                }
+                PackedRow candidate = spareRow.moveTo(block, at);
                 if (candidate.isBefore(end)) {
                     at = candidate.end();
                     if (!candidate.isBefore(start) && !culled.covers(candidate)) {
+                        spareRow = row;
                         row = candidate;
                         cell = candidate.cell;
                         return true;
@@ -128,6 +147,15 @@ final class MergedRows {
                 }
             }
             return false;
+        }
+
+        private void fetch() {
+            fetched = Math.min(blockBytes, at + FETCHED_BYTES);
+            int sum = 0;
+            for (int line = at; line < fetched; line += LINE_BYTES) {
+                sum += block[line];
+            }
+            fetchedSum += sum;
         }
 
         boolean nextSpan() {
@@ -152,6 +180,7 @@ final class MergedRows {
             }
             at = 0;
             blockBytes = 0;
+            fetched = 0;
             // No block is read unless it may hold a row that is wanted, so damage elsewhere does no harm.
             while (nextBlock < run.blocks()) {
                 if (!run.mayHold(nextBlock, start, end)) {
@@ -164,13 +193,13 @@ final class MergedRows {
                 }
                 int to = nextBlock + 1;
                 while (to < run.blocks()
-                        && run.bytesOf(nextBlock, to + 1) <= READ_BYTES
+                        && run.bytesOf(nextBlock, to + 1) <= ReadBuffers.BYTES
                         && run.mayHold(to, start, end)) {
                     to++;
                 }
                 int bytes = run.bytesOf(nextBlock, to);
                 if (block.length < bytes) {
-                    block = new byte[Math.max(bytes, Math.min(2 * block.length, READ_BYTES))];
+                    block = buffers.take(bytes);
                 }
                 int sound = run.readBlocks(nextBlock, to, block);
                 if (sound > nextBlock) {

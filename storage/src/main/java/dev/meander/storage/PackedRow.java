@@ -19,20 +19,26 @@ final class PackedRow implements Comparable<PackedRow> {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
 
-    final byte[] bytes;
-    final int start;
-    final long cell;
-    final long hash;
+    byte[] bytes;
+    int start;
+    long cell;
+    long hash;
 
-    private PackedRow(byte[] bytes, int start) {
+    private PackedRow(byte[] bytes) {
         this.bytes = bytes;
-        this.start = start;
-        this.cell = (long) LONG.get(bytes, start + KEY_OFFSET);
-        this.hash = (long) LONG.get(bytes, start + KEY_OFFSET + 8);
     }
 
     static PackedRow at(byte[] bytes, int start) {
-        return new PackedRow(bytes, start);
+        return new PackedRow(bytes).moveTo(bytes, start);
+    }
+
+    /** Becomes another row, so that a walk through millions leaves no garbage. */
+    PackedRow moveTo(byte[] array, int at) {
+        bytes = array;
+        start = at;
+        cell = (long) LONG.get(array, at + KEY_OFFSET);
+        hash = (long) LONG.get(array, at + KEY_OFFSET + 8);
+        return this;
     }
 
     /** Writes all but the value, and returns where that goes. */

@@ -157,6 +157,7 @@ record Runs(List<Run> list) {
                 }
             }
         }
+        rows.release();
         if (salvage || rows.isWhole()) {
             rows.lost().forEach(reader::skipped);
             reader.end();

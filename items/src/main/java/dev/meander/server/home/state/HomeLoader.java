@@ -20,7 +20,7 @@ final class HomeLoader implements RangeState.Loader {
     /** One for each length. The table copies a name. */
     private byte[][] names = {};
 
-    private ByteBuffer block = ByteBuffer.allocate(0);
+    private ByteBuffer copy = ByteBuffer.allocate(0);
     private boolean sized;
 
     /** Leaves out the receipts up to version {@code expired}. */
@@ -37,15 +37,13 @@ final class HomeLoader implements RangeState.Loader {
     }
 
     @Override
-    @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"
-    }) // It asks whether the buffer wraps this very array.
     public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
-        if (block.array() != bytes) {
-            block = ByteBuffer.wrap(bytes);
+        if (copy.capacity() < end - valueAt) {
+            copy = ByteBuffer.allocate(2 * (end - valueAt));
         }
         byte[] name = nameOfLength(valueAt - nameAt);
         System.arraycopy(bytes, nameAt, name, 0, name.length);
-        put(key, name, block.limit(end).position(valueAt));
+        put(key, name, copy.clear().put(bytes, valueAt, end - valueAt).flip());
     }
 
     @Override
