@@ -78,7 +78,7 @@ spec:
           ports: [{name: server, containerPort: 7402}, {name: metrics, containerPort: 7403}]
           readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 5, timeoutSeconds: 3}
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 3, failureThreshold: 12}
-          # Keeps 17 million copies of about 150 bytes in memory: see "Sizing" in docs/operations.md.
+          # Keeps 16 million copies of about 150 bytes in memory: see "Sizing" in docs/operations.md.
           resources: {requests: {cpu: "3", memory: 8Gi}, limits: {memory: 8Gi}}
           volumeMounts: [{name: data, mountPath: /data}, {name: keys, mountPath: /keys, readOnly: true}]
       volumes: [{name: keys, secret: {secretName: meander-node, defaultMode: 0440}}]
