@@ -161,6 +161,31 @@ final class Stage {
         });
     }
 
+    /**
+     * Losing the planner's orders does not stop those for the ranges that its own server leads. So this hands those ranges to other
+     * servers.
+     */
+    void leadNothingBesideThePlanner() {
+        Machine planner = leader(Key.CONTROL);
+        long self = planner.host().self().getId();
+        cluster.await("the planner's server to lead nothing else", 60, () -> {
+            List<RangeDescriptor> led = planner.ranges().stream()
+                    .filter(local -> local.leading())
+                    .map(local -> local.hint().getRange())
+                    .filter(range -> !Wire.span(range).contains(Key.CONTROL))
+                    .toList();
+            for (RangeDescriptor range : led) {
+                long other = range.getMembers().getVotersList().stream()
+                        .map(Ids::nodeOf)
+                        .filter(node -> node != self)
+                        .findFirst()
+                        .orElseThrow();
+                cluster.order(Order.newBuilder().setRange(range.getId()).setLead(other));
+            }
+            return led.isEmpty();
+        });
+    }
+
     /** Likewise for every home. One may split, or finish an earlier move, meanwhile. */
     void placeHomes(List<Machine> targets) {
         int rounds = 0;

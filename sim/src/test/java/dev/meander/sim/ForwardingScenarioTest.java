@@ -56,12 +56,15 @@ class ForwardingScenarioTest {
             Point start = towardsThem || item == ITEMS ? places.getFirst() : doomed(item);
             save(new Edit(names.get(item), start, ITEM_BYTES, Change.Condition.NONE));
         }
+        DropScenarios.withoutPlanner(stage);
         List<Machine> sound = stage.cluster.machines.subList(0, 3);
         List<Machine> others = stage.cluster.machines.subList(6, 9);
         for (int place = 0; place < places.size(); place++) {
             stage.place(key(bike(0), places.get(place)), place < 2 ? sound : others);
         }
         stage.place(home, sound);
+        // A new leader of the home would have to find out again which ranges are down.
+        stage.leadNothingBesideThePlanner();
         save(move(names.getLast(), places.get(1)));
         save(move(names.getLast(), places.get(0)));
         places.forEach(place -> stage.put(bike(0), place));

@@ -140,7 +140,9 @@ class HiddenWritesScenarioTest {
     void theWriteMayBeKnownOnlyToGroundThatIsDead() {
         begin(1, 12, true);
         List<Machine> ground = List.of(otherIn(restored), otherIn(partner), otherIn(third));
+        DropScenarios.withoutPlanner(stage);
         stage.place(GROUND, ground);
+        stage.leadNothingBesideThePlanner();
         ground.getLast().stop(true);
         stage.cluster.network.separate(List.of(third.computer), List.of(partner.computer, restored.computer));
         write(4 * SECONDS);

@@ -5,6 +5,8 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
+import dev.meander.geo.Span;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Settings;
 import dev.meander.sim.check.Area;
@@ -49,13 +51,18 @@ class KeptRowLimitsScenarioTest {
         stage.put(BIKE, PARIS);
         stage.rest();
         lose(_ -> false);
-        stage.place(Stage.key(BIKE, SYDNEY), early);
-        stage.place(Stage.key(BIKE, PARIS), late);
-        stage.place(Stage.key(BIKE, LYON), late);
-        stage.place(Key.CONTROL, late);
-        stage.placeHomes(late);
-        // Until the replicas that were moved have left nothing behind.
-        stage.world.runFor(40 * SECONDS);
+        do {
+            stage.place(Stage.key(BIKE, SYDNEY), early);
+            stage.place(Stage.key(BIKE, PARIS), late);
+            stage.place(Stage.key(BIKE, LYON), late);
+            stage.place(Key.CONTROL, late);
+            stage.placeHomes(late);
+            stage.leadNothingBesideThePlanner();
+            // Until the replicas that were moved have left nothing behind.
+            stage.world.runFor(40 * SECONDS);
+        } while (!stage.cluster.ranges(Span.ALL).stream()
+                .allMatch(range -> (Wire.span(range).contains(Stage.key(BIKE, SYDNEY)) ? early : late)
+                        .containsAll(stage.cluster.holders(range))));
     }
 
     @ParameterizedTest
