@@ -171,7 +171,10 @@ class WriteFenceScenarioTest {
 
     @Test
     void aLongPipelineIsNotStoppedByWhatWasWrittenJustBeforeIt() {
+        slow.computer.setClockRate(1);
+        stage.cluster.machines.forEach(machine -> machine.computer.setClockRate(1));
         stage.cluster.network.lag(slow.computer, 20 * MILLIS);
+        stage.world.runFor(SECONDS);
         other.call("GEOADD bikes 2 2 old", "GEOADD lockers 2 2 a");
         List<String> commands = new ArrayList<>(Collections.nCopies(250, "ZREM shops a"));
         commands.addAll(List.of("ZREM bikes old", "DEL lockers"));
@@ -179,6 +182,20 @@ class WriteFenceScenarioTest {
 
         assertThat(caller.call(commands.toArray(String[]::new))).endsWith(":1", ":1");
         assertThat(stage.world.now() - began).isBetween(8 * SECONDS, 14 * SECONDS);
+    }
+
+    @Test
+    void aPipelinesDropIsNotStoppedByItsOwnWritesAfterTheServersHaveRestarted() {
+        stage.cluster.network.lag(slow.computer, 20 * MILLIS);
+        List<String> commands = new ArrayList<>(Collections.nCopies(20, "GEOADD bikes 1 1 a"));
+        commands.addAll(Collections.nCopies(100, "ZREM shops a"));
+        commands.add("DEL bikes");
+        caller.send(commands.toArray(String[]::new));
+        stage.world.runFor(3 * SECONDS);
+        stage.cluster.running().forEach(machine -> machine.stop(false));
+        stage.cluster.machines.forEach(Machine::start);
+
+        assertThat(caller.replies(commands.size())).endsWith(":1");
     }
 
     @Test

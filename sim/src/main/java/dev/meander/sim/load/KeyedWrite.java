@@ -91,6 +91,7 @@ final class KeyedWrite {
         if (error.code() == ErrorCode.INVALID) {
             throw new Violation("wrong error", write + " is called another request: " + error.getMessage());
         }
+        world.count("write.overtaken", String.valueOf(error.getMessage()).contains("waited in the gateway") ? 1 : 0);
         unknown = error.code() == ErrorCode.OUTCOME_UNKNOWN ? outcome : unknown;
         if (first == null && tries < MAX_TRIES && !stopped.getAsBoolean()) {
             send();

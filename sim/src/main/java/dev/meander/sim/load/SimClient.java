@@ -15,6 +15,7 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Pages;
 import dev.meander.client.ReadResult;
+import dev.meander.client.RequestSource;
 import dev.meander.client.Search;
 import dev.meander.client.Write;
 import dev.meander.geo.Position;
@@ -129,9 +130,23 @@ public final class SimClient {
                 .start();
     }
 
-    /** Outside the history. */
+    private record Request(long connection, long fenceNanos, long beganNanos) implements RequestSource {
+        @Override
+        public boolean isAbandoned(boolean fenced) {
+            return false;
+        }
+    }
+
+    /** As a gateway uses it, for a request that has come just now on a connection of its own. */
+    private AsyncClient asGateway() {
+        long now = loop.nanos();
+        return client.onBehalfOf(
+                new Request(world.random().nextLong(1, Long.MAX_VALUE), now + 100 * World.MILLIS, now));
+    }
+
+    /** Outside the history, and half of the time with a fence. */
     void send(Write write, Consumer<Outcome> done) {
-        begin(() -> await(client.write(write), (outcome, error) -> {
+        begin(() -> await((world.chance(0.5) ? asGateway() : client).write(write), (outcome, error) -> {
             done.accept(outcome != null ? outcome : new Outcome(0, false, error));
             running--;
         }));

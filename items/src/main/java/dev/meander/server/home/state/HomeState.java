@@ -145,7 +145,7 @@ public final class HomeState implements RangeState {
         this.cuts = new LayerCuts(meta);
         this.fence = new RestoreFence(meta);
         this.keys = new KeyReceipts(span, meta);
-        this.layerFences = new LayerFences(highestVersion);
+        this.layerFences = new LayerFences(meta);
         meta.getPendingList().stream()
                 .sorted(Comparator.comparingLong(Change::getVersion))
                 .forEach(change -> pending.add(new Pending(ChangeRecord.of(change))));
@@ -258,8 +258,7 @@ public final class HomeState implements RangeState {
         DropStepReply.Builder reply =
                 DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
         Drop drop = step.getDrop();
-        reply.setOvertaken(
-                drop.getFence() != 0 && layerFences.stops(drop.getLayer(), drop.getCaller(), drop.getFence()));
+        reply.setOvertaken(drop.getFence() != 0 && layerFences.stops(drop, highestVersion));
         Cut cut = cuts.of(drop, step.getRun());
         if (cut != null) {
             long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
@@ -345,6 +344,7 @@ public final class HomeState implements RangeState {
         if (command.hasForget()) {
             forgotten = Math.max(forgotten, command.getForget());
             cuts.forget(forgotten);
+            layerFences.forget(forgotten);
             inserts.forget(forgotten);
             ledger.forget(forgotten);
             return null;
@@ -495,10 +495,11 @@ public final class HomeState implements RangeState {
                 && (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write))) {
             return refusal(write.fence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
+        long earlier = highestVersion;
         highestVersion += write.folded();
         long version = nextVersion(leastVersion(write, batch.getClock()));
         if (!conflict) {
-            layerFences.saved(name.layer(), write.caller(), write.caller() == 0 ? version : write.began());
+            layerFences.saved(name, write.caller(), write.caller() == 0 ? version : write.began(), earlier);
         }
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt = new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
@@ -551,7 +552,7 @@ public final class HomeState implements RangeState {
                             && fence.admit(name, request.getRestore()) == null;
                     if (taken) {
                         highestVersion = row.version();
-                        layerFences.saved(name.layer(), 0, highestVersion);
+                        layerFences.saved(name, 0, highestVersion, highestVersion);
                         store(name, HomeRow.ABSENT, row, changes);
                     }
                     return taken;
@@ -766,7 +767,7 @@ public final class HomeState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        RangeMeta.Builder meta = keys.describe(RangeMeta.newBuilder());
+        RangeMeta.Builder meta = layerFences.describe(keys.describe(RangeMeta.newBuilder()));
         return cuts.describe(fence.describe(
                         time.getReachedMs() == 0 && time.getAllowanceMs() == 0 ? meta : meta.setTime(time)))
                 .setItems(items)
@@ -858,7 +859,6 @@ public final class HomeState implements RangeState {
                 .build();
         HomeState right = new HomeState(moved, meta);
         keys.splitOff(right.keys, changes);
-        right.layerFences.copyFrom(layerFences);
         counts = null;
         meta.getPendingList().forEach(change -> pending.remove(change.getVersion()));
         items -= totals[0];

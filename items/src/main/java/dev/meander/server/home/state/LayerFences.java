@@ -1,11 +1,17 @@
 package dev.meander.server.home.state;
 
-import java.util.HashMap;
+import dev.meander.protocol.ItemName;
+import dev.meander.wire.Drop;
+import dev.meander.wire.LayerWrites;
+import dev.meander.wire.RangeMeta;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * What {@link WriteFence} is to a write, for a drop: when the latest write of each layer began, and whose it was. It is neither saved
- * nor replicated, so any write that this replica has not applied itself counts as another caller's, of every layer.
+ * What {@link WriteFence} is to a write, for a drop: when the latest write of each layer began, and whose it was. A home keeps this from
+ * its first write of a gateway on. Any write that is not listed counts as another caller's, of every layer.
  */
 final class LayerFences {
     private static final int MAX_LAYERS = 256;
@@ -14,49 +20,75 @@ final class LayerFences {
         long caller;
         long began;
         long othersBegan;
+
+        long anyBegan() {
+            return Math.max(began, othersBegan);
+        }
     }
 
-    private final Map<String, Latest> byLayer = new HashMap<>();
+    private final Map<String, Latest> byLayer = new LinkedHashMap<>();
 
-    /** No write that is not listed began later. */
+    /** No write that is not listed began later. 0 while none is listed yet. */
     private long unlisted;
 
-    LayerFences(long highestVersion) {
-        unlisted = highestVersion;
+    LayerFences(RangeMeta meta) {
+        unlisted = meta.getUnlistedWrites();
+        for (LayerWrites saved : meta.getLayerWritesList()) {
+            Latest latest = new Latest();
+            latest.caller = saved.getCaller();
+            latest.began = saved.getBegan();
+            latest.othersBegan = saved.getOthersBegan();
+            byLayer.put(saved.getLayer(), latest);
+        }
     }
 
-    /** @param caller 0 for a client that is no gateway */
-    void saved(String layer, long caller, long began) {
-        Latest latest = byLayer.get(layer);
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        byLayer.forEach((layer, latest) -> meta.addLayerWritesBuilder()
+                .setLayer(layer)
+                .setCaller(latest.caller)
+                .setBegan(latest.began)
+                .setOthersBegan(latest.othersBegan));
+        return meta.setUnlistedWrites(unlisted);
+    }
+
+    /**
+     * @param caller 0 for a client that is no gateway
+     * @param earlier the home's highest version before this write
+     */
+    void saved(ItemName name, long caller, long began, long earlier) {
+        if (unlisted == 0 && caller == 0) {
+            return;
+        }
+        unlisted = unlisted == 0 ? earlier + 1 : unlisted;
+        Latest latest = byLayer.get(name.layer());
         if (latest == null) {
             if (byLayer.size() == MAX_LAYERS) {
-                byLayer.values().forEach(each -> unlisted = Math.max(unlisted, Math.max(each.began, each.othersBegan)));
-                byLayer.clear();
+                forget(Collections.min(byLayer.values(), Comparator.comparingLong(Latest::anyBegan))
+                        .anyBegan());
             }
             latest = new Latest();
-            byLayer.put(layer, latest);
+            byLayer.put(name.layer(), latest);
         }
         if (latest.caller != caller) {
-            latest.othersBegan = Math.max(latest.othersBegan, latest.began);
+            latest.othersBegan = latest.anyBegan();
             latest.caller = caller;
             latest.began = 0;
         }
         latest.began = Math.max(latest.began, began);
     }
 
-    boolean stops(String layer, long caller, long fence) {
-        Latest latest = byLayer.get(layer);
-        return unlisted > fence
-                || (latest != null
-                        && (latest.othersBegan > fence || (latest.caller != caller && latest.began > fence)));
+    /** Takes the layers off the list that have had no later write. */
+    void forget(long version) {
+        if (byLayer.values().removeIf(latest -> latest.anyBegan() <= version)) {
+            unlisted = Math.max(unlisted, version);
+        }
     }
 
-    /** For a part of a split. */
-    void copyFrom(LayerFences whole) {
-        unlisted = whole.unlisted;
-        whole.byLayer.forEach((layer, latest) -> {
-            saved(layer, 0, latest.othersBegan);
-            saved(layer, latest.caller, latest.began);
-        });
+    boolean stops(Drop drop, long highestVersion) {
+        long fence = drop.getFence();
+        Latest latest = byLayer.get(drop.getLayer());
+        return (unlisted == 0 ? highestVersion : unlisted) > fence
+                || (latest != null
+                        && (latest.caller == drop.getCaller() ? latest.othersBegan : latest.anyBegan()) > fence);
     }
 }
