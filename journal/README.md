@@ -84,7 +84,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Client threads](client-threads.md) | A call goes to the first thread that keeps up: 40 to 48 µs an operation once warm, where seven clients took 90. One or two cores cost 4 to 8% more. |
 | [The network](network.md) | One write to each link in each pass: 32 requests that share a link cost about 1 µs each, and a lone one 14. No codec of our own. |
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
-| [Paused gateways](paused-gateways.md) | The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
+| [The write fence](write-fence.md) | The home refuses a write that has waited in a gateway, if another connection has written the item since. It replaces the guesses of the next entry. |
+| [Request keys](request-keys.md) | Receipts are appended to segments among a home's rows, and only the leader has an index. |
+| [Paused gateways](paused-gateways.md) | Replaced. The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 | [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Large counts take turns, so a small search beside eight takes 0.8 ms, not 6 to 9. |
 | [A client beside any libraries](shaded-client.md) | The archive alone has it shaded, under its plain name. A Spring Boot application tests it. |
 | [Generated clients](generated-clients.md) | Why a field has no type in `openapi.json`: three schemas against four generated clients. |

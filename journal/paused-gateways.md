@@ -1,5 +1,7 @@
 # A paused gateway changes nothing for requests that waited
 
+[The write fence](write-fence.md) has replaced this design.
+
 A caller gives up on a gateway that stands still, and goes on through another. When the first woke, it ran the old request, which undid later acknowledged writes
 ([the bug](bugs/paused-gateway-runs-an-abandoned-drop.md)). Neither HTTP nor Redis says when a request was sent.
 

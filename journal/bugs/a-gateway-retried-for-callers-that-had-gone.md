@@ -34,9 +34,9 @@ So the probe is gone. Four looks without a reply count as a wait too, whatever t
 
 With the probe we also took out the rule that a reset ends a busy connection's writes. A model that tried to break the fix had a backlog worked off over a later put, 6 times of 6, since commands and replies had kept coming until the reset. That rule is back.
 
-**Still open.** A caller with such a backlog that closes its sending side and reads on is served until it resets. Judging by the age of the oldest command would end that, but would refuse every pipe that a healthy cluster has let fall 0.1 s behind.
+**What that left**, until [the write fence](../write-fence.md) replaced these rules. A caller with such a backlog that closes its sending side and reads on is served until it resets. Judging by the age of the oldest command would end that, but would refuse every pipe that a healthy cluster has let fall 0.1 s behind.
 
 **Cost.** A slow pipe into `nc -N` that ends just while the cluster has kept it waiting for 0.1 s gets errors for the writes that no server has yet. We had once undone the same rule for that, but a refusal is better than a lost write.
 A timer of 25 ms for each connection with a call in progress. An attempt that a server has already cannot be called back.
 
-**Test.** `HungUpCallersTest`; `HangUpTest`, whose `soHasOneThatGivesUpButReadsOn` is expected to fail; and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.
+**Test.** `HungUpCallersTest`; `WriteFenceScenarioTest`; and `BusyItemScenarioTest.aPutOutlivesTheAbandonedOneThatItWasFoldedInto`.

@@ -23,4 +23,4 @@ After a pause of a second, callers that still wait get `unavailable`, and busy c
 
 ## Test
 
-`PausedGatewayTest`, and the tests of pauses in `RedisOrderScenarioTest`.
+`PausedGatewayTest`, and `WriteFenceScenarioTest`, since [the write fence](../write-fence.md) has replaced this fix.

@@ -392,6 +392,7 @@ public final class HomeState implements RangeState {
     }
 
     private void take(DropStep step, Changes changes) {
+        layerFences.met(step.getDrop().getCaller(), highestVersion);
         if (step.hasOwnHome() && !Wire.span(step.getOwnHome()).equals(span)) {
             return;
         }

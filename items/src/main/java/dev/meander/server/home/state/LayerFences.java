@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * What {@link WriteFence} is to a write, for a drop: when the latest write of each layer began, and whose it was. A home keeps this from
- * its first write of a gateway on. Any write that is not listed counts as another caller's, of every layer.
+ * a gateway's first write or drop on. Any write that is not listed counts as another caller's, of every layer.
  */
 final class LayerFences {
     private static final int MAX_LAYERS = 256;
@@ -51,15 +51,22 @@ final class LayerFences {
         return meta.setUnlistedWrites(unlisted);
     }
 
+    /** Before a write or a step of a drop raises the home's highest version from this. */
+    void met(long caller, long earlier) {
+        if (unlisted == 0 && caller != 0) {
+            unlisted = earlier + 1;
+        }
+    }
+
     /**
      * @param caller 0 for a client that is no gateway
      * @param earlier the home's highest version before this write
      */
     void saved(ItemName name, long caller, long began, long earlier) {
-        if (unlisted == 0 && caller == 0) {
+        met(caller, earlier);
+        if (unlisted == 0) {
             return;
         }
-        unlisted = unlisted == 0 ? earlier + 1 : unlisted;
         Latest latest = byLayer.get(name.layer());
         if (latest == null) {
             if (byLayer.size() == MAX_LAYERS) {

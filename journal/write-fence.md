@@ -1,0 +1,66 @@
+# A fence at the home ends late writes
+
+A caller gives a write up, and writes the item through another connection. The first gateway then makes the old write, and undoes the new one.
+Four fixes had the gateway guess whether its caller was still there: from its [own pauses](paused-gateways.md), and from [how the socket closed](bugs/a-gateway-retried-for-callers-that-had-gone.md). Each guess had a hole.
+The last one found: with two small commands waiting behind a `ZREM`, the gateway stopped reading, saw no wait, and deleted a later put 7 times in 7. Another had no remedy in the gateway at all, since a backlog whose caller closes and reads on looks exactly like a pipe.
+
+The gateway cannot know whether the caller has gone. But the home knows what matters, which is whether anyone has written the item since.
+
+## The rule
+
+A write says which connection it came on, and the earliest time at which its caller may have given it up: its **fence**, 0.1 s after the socket was last empty. The home refuses it if another connection's write of the item began after that. `WriteFence` has the invariant.
+
+The first sketch was "refuse if the item's version is above the fence, and is another connection's". Checking it against each case changed it:
+
+| Case | What went wrong | What was built |
+|---|---|---|
+| A busy item, or a failover | Writes that queue commit late, so each would refuse the next | Compare when the other write *began* |
+| A pipeline that writes an item twice | The home knows clients, and one client serves many connections | The row keeps a mark: the last connection, and the latest beginning. It is a receipt with a negative id, so no format changed. |
+| A delete of an item that is not there, and then the old put | Such a delete leaves the version alone | Every receipt counts |
+| Adds | 200 bookings of one locker would refuse each other | A write that only adds is not fenced |
+| Expiry | It is a write, and would refuse a heartbeat that had waited | It carries the mark over |
+| A pause of over 30 s | The home has forgotten the later delete | What is forgotten counts as another's write |
+| A pipe of minutes | Its socket is never empty, so it would be older than the home remembers | No request counts as older than 15 s *of the gateway's running*, so a pause does not move that horizon |
+| Folded puts | The home never sees the later put, if it is folded into the one that waited | Such a pair is not folded |
+| A drop that waited | It has no single row | Each home keeps the same for each layer, and a late drop asks them all before it begins |
+| A write that waited, and another's drop | The rows are gone | The cut names its caller |
+| The servers' clock leaps, or drifts over a long pause | The fence, converted now, is too late | It is converted by the replies nearest to its time (`PastClock`) |
+| A refusal of a write in doubt | It leaves no receipt, so an earlier copy might pass | A write's fence only rises, and so does the mark |
+
+## Wrong guesses
+
+- The first conversion of times ignored drift. The simulator's clocks differ by percents, and a pause of 100 s let the old delete through.
+- The second allowed 5% of the write's age. A pipeline that had run for 12 s then reached half a second into the past, and its `DEL` was refused for what the pipeline before it had written. The comparison with real Redis showed that, once.
+- What a home knew of each layer was at first not replicated. A replica that had just restarted or moved would have refused a pipeline's `DEL` for that pipeline's own writes.
+- We meant to delete all watching of the socket. A caller that waited and closed has been promised that the gateway stops trying, so that stays. It is now a comparison of two times that the fence needs anyway, and no safety rests on it.
+
+## Options not built
+
+| Option | Why not |
+|---|---|
+| Take the last time at which the connection was seen open for the fence | A caller that waits would never be refused. But one that times out on a shared Redis connection, or behind a proxy, does not close. |
+| Answer "saved" for an overtaken put, as for a folded one | No refusals. But it needs a free version below the later write's, and is wrong if that was a patch, had a condition, or was told that the item did not exist. |
+| One client id for each connection | An item with many callers would gather a receipt for each. |
+| Refuse any write that has waited | Every pipe, and every failover, would fail. |
+
+## The price
+
+A caller that still waits can now be refused, if another has passed it by over 0.1 s on the same item. Three servers and a gateway shared 16 cores with far more work than they had room for, and callers wrote in a closed loop for 5 s:
+
+| Callers | Items | Write | Saved | Refused by the fence |
+|---|---|---|---|---|
+| 8, on a gateway that had just started | 1 | put | 279 | 6 |
+| 64 and 256 | 1 | put | 4,575 and 24,817 | 0 |
+| 8, 64 and 256 | 1 | patch of a field | 271, 524 and 915 | 0 |
+| 256 | 1 | add | 1,041 | 0 |
+| 256 | 1,000 | put | 33,651 | 12 |
+
+Each row that a gateway has written holds one more receipt, of 25 bytes, for 30 s. Each thread of a gateway wakes every 10 ms.
+
+In return a pause refuses only the writes that would do harm, and closes no connection. `HangUp`, `StaleInput`, `AcceptQueue`, `Pauses` and `TransitLimits` are gone, though what replaces them is longer.
+The case above now undoes 0 puts of 4 on real processes.
+
+## What remains
+
+A request that the network has held looks new. So does one that a pipeline has kept unread for over 15 s while it was being answered. A drop that has begun goes on. Before `meander upgrade` no fence is sent, and a gateway refuses what has waited through a pause.
+Requests then carry no limit on their transit, so a pause just before the socket is not caught: that was 4 writes in 1,600 [in the first design](paused-gateways.md).
