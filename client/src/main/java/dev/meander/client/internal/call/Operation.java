@@ -48,10 +48,14 @@ public abstract class Operation {
     /** Later replies are ignored. */
     protected final void end() {
         ended = true;
+        stopWaiting();
         if (alarm != null) {
             alarm.cancel();
         }
     }
+
+    /** Gives up any place that it has in a queue. */
+    protected void stopWaiting() {}
 
     protected final void fail(MeanderException error) {
         end();

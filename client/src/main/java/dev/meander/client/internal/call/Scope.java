@@ -77,6 +77,7 @@ public final class Scope {
     private boolean admitted;
     private boolean ended;
     private boolean patient;
+    private boolean progressed;
     private UnaryOperator<MeanderException> rewording = UnaryOperator.identity();
     private Runnable releaseTables = () -> {};
 
@@ -188,9 +189,14 @@ public final class Scope {
 
     /** Part of the answer has come. One of many parts counts as a page even if it is small, as on cold ground. */
     public void progressed(boolean page) {
+        progressed = true;
         if (page || ++parts > MAX_SHORT_PARTS) {
             renew();
         }
+    }
+
+    public boolean hasProgressed() {
+        return progressed;
     }
 
     /** Starts the timeout anew, which only a long answer may do, for its next page. */

@@ -4,11 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.RequestSource;
 import dev.meander.client.internal.call.Errors;
-import dev.meander.client.internal.call.Operation;
 import dev.meander.client.internal.call.Scope;
+import dev.meander.client.internal.call.WaitingOperation;
 import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.client.internal.routing.Peers;
+import dev.meander.client.internal.routing.Window;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Protocol;
@@ -18,13 +19,15 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
 import dev.meander.wire.Message;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One question to the leader of a key's range, which is most often a home. */
-public final class Locate extends Operation {
+public final class Locate extends WaitingOperation {
     private static final long WATCH_NANOS = 100_000_000;
+    private static final long MAX_WAIT_NANOS = 500_000_000;
     private static final long PING_POLL_NANOS = 500_000;
 
     private final Key key;
@@ -75,6 +78,16 @@ public final class Locate extends Operation {
     }
 
     @Override
+    public boolean isPatient() {
+        return scope.isPatient() || !request.hasLocate();
+    }
+
+    @Override
+    public boolean hasBegun() {
+        return scope.hasProgressed();
+    }
+
+    @Override
     protected void advance() {
         long now = cluster.loop.nanos();
         Route route = cluster.map.route(key);
@@ -94,6 +107,12 @@ public final class Locate extends Operation {
         }
         Peer peer = route == null ? null : search.next(route, now);
         asked = null;
+        if (route != null && peer != null && !peer.lookups.hasRoom(now)) {
+            awaitRoom(route, List.of(peer.lookups));
+            wakeBy(now + Math.min(nanosLeft(), MAX_WAIT_NANOS));
+            return;
+        }
+        stopWaiting();
         if (mayBeUnpacked() && isHurried() && !overloaded) {
             unpack(route);
         } else if (peer != null && (request.hasInsert() || source != null) && !peer.isFresh(now)) {
@@ -121,7 +140,7 @@ public final class Locate extends Operation {
                     ? cluster.map.failover().stallNanos()
                     : cluster.map.failover().electionNanos();
             unrefused++;
-            cluster.peers.call(peer, message, timeout, reply -> replied(peer, route, reply));
+            cluster.peers.lookUp(peer, message, timeout, reply -> replied(peer, route, reply));
             wakeBy(now + Math.min(nanosLeft(), WATCH_NANOS));
         } else if (cluster.isHopeless(route) && mayBeUnpacked()) {
             unpack(route);
@@ -152,7 +171,7 @@ public final class Locate extends Operation {
             return;
         }
         overloaded = failure.getCode() == Failure.Code.OVERLOADED;
-        if (overloaded && scope.isPatient()) {
+        if (overloaded && (scope.isPatient() || Window.isBusy(failure))) {
             lastRefusal = failure.getMessage();
             asked = null;
             search.restart();
@@ -205,6 +224,10 @@ public final class Locate extends Operation {
     }
 
     private void giveUp(@Nullable Route route) {
-        fail(Errors.of(cluster.unavailable(route, lastRefusal)));
+        if (route != null && isWaiting() && !mayHaveTakenEffect()) {
+            shed(route);
+        } else {
+            fail(Errors.of(cluster.unavailable(route, lastRefusal)));
+        }
     }
 }

@@ -102,9 +102,12 @@ final class PlainSearch implements Calls.FlatReplies {
             pieces = division.pieces();
             peer = division.whole() ? soleServer(cluster.replicas.plan(pieces, any -> true, List.of())) : null;
         }
+        long now = cluster.loop.nanos();
         return peer != null
                 && peer.relay == null
-                && cluster.mayAsk(route, peer)
+                && cluster.crowds.window(route, now) == null
+                && peer.reads.hasRoom(now)
+                && !peer.isLoading()
                 && new PlainSearch(scope, search, trace, onRows, otherwise, route, peer).send(pieces);
     }
 

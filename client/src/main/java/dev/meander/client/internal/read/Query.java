@@ -138,9 +138,6 @@ class Query extends GroundRead<Piece> {
     }
 
     final void askFewest(Division division, int slots, boolean withSpans) {
-        if (!isAdmitted(division.pieces())) {
-            return;
-        }
         Plan<Piece> plan = cluster.replicas.plan(division.pieces(), this::isUsable, trace.servers());
         if (!plan.stranded().isEmpty()) {
             stranded(plan.stranded().get(0).route());

@@ -30,7 +30,9 @@ public final class Cluster {
     public final Replicas replicas;
     public final MapFeed feed;
     public final Outages outages;
-    public final Throttle throttle;
+    public final Crowds crowds = new Crowds();
+    public final OverloadDetector overload = new OverloadDetector();
+    public final Backlog backlog;
     public final HedgeDelay hedgeDelay;
     public final HedgeBudget hedges = new HedgeBudget();
 
@@ -41,8 +43,8 @@ public final class Cluster {
         alarms = new Alarms(loop);
         hedgeDelay = new HedgeDelay(loop);
         outages = new Outages(loop, map);
-        throttle = new Throttle(loop);
-        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), map, hedgeDelay, stamps);
+        backlog = new Backlog(loop, crowds, overload);
+        peers = new Peers(loop, calls, new Calls(loop, network.forReads()), map, hedgeDelay, stamps, backlog, overload);
         witnesses = new Witnesses(loop, peers, alarms);
         replicas = new Replicas(loop, peers);
         feed = new MapFeed(loop, calls, shared, seeds);
@@ -58,9 +60,9 @@ public final class Cluster {
         peers.close();
     }
 
-    /** Whether a read's first request may go to this server at once, whatever else waits. */
-    public boolean mayAsk(Route route, Peer peer) {
-        return !throttle.isActive() && !peer.isLoading();
+    /** Whether the windows let a read of this route go to that server now. */
+    public boolean mayAsk(Route route, Peer peer, long now) {
+        return peer.reads.hasRoom(now) && crowds.hasRoom(route, now);
     }
 
     /** Takes in what a server said in place of an answer. */

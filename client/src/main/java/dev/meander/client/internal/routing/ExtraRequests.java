@@ -31,6 +31,12 @@ public final class ExtraRequests {
         balance += PER_ANSWER;
     }
 
+    /** A server has been short of time, so nothing that can wait is sent for a while. */
+    void late(long now) {
+        balance = Math.min(balance, RESERVE);
+        countedNanos = now + Peer.PROMPT_NANOS;
+    }
+
     /** Pays, if it can, for a request that gets a read round a silent server. */
     public boolean spend() {
         return spendAbove(0);
@@ -43,8 +49,8 @@ public final class ExtraRequests {
 
     private boolean spendAbove(int kept) {
         long now = loop.nanos();
-        balance = Math.min(MOST, balance + PER_SECOND * (now - countedNanos) / 1e9);
-        countedNanos = now;
+        balance = Math.min(MOST, balance + PER_SECOND * Math.max(0, now - countedNanos) / 1e9);
+        countedNanos = Math.max(countedNanos, now);
         if (balance < kept + 1) {
             return false;
         }

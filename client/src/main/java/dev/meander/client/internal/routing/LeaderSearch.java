@@ -125,9 +125,9 @@ public final class LeaderSearch {
                 return detour;
             }
         }
-        List<Peer> relays = peers.answering(members, now);
+        List<Peer> relays = peers.relays(members, now);
         Peer other = peers.lastHeard();
-        if (relays.isEmpty() && other != null && !other.isDown(now)) {
+        if (relays.isEmpty() && other != null && other.isPrompt(now)) {
             relays.add(other);
         }
         relays.forEach(relay -> peers.probe(leader.through(relay)));

@@ -19,8 +19,12 @@ public final class Outages {
     /** Between the tries of a range that is being loaded. Each takes processor time from the loading. */
     private static final long LOADING_GAP_NANOS = 500_000_000;
 
-    private final class Outage {
-        final RetryBudget rounds = new RetryBudget(loop);
+    /** Between those of any other. It is a share of the outage so far, which is thus prolonged by no more than that. */
+    private static final long MAX_GAP_NANOS = 200_000_000;
+
+    private static final int GAPS_PER_OUTAGE = 8;
+
+    private static final class Outage {
         long sinceNanos;
         long lastNanos;
         long nextTryNanos = Long.MIN_VALUE;
@@ -66,12 +70,16 @@ public final class Outages {
      */
     public boolean mayTry(Span span, boolean loading) {
         Outage outage = outages.get(span);
-        if (outage != null && loading) {
-            boolean due = loop.nanos() >= outage.nextTryNanos;
-            outage.nextTryNanos = due ? loop.nanos() + LOADING_GAP_NANOS : outage.nextTryNanos;
-            return due;
+        if (outage == null) {
+            return true;
         }
-        return outage == null || outage.rounds.spend();
+        long now = loop.nanos();
+        boolean due = now >= outage.nextTryNanos;
+        if (due) {
+            long gap = Math.min(MAX_GAP_NANOS, (now - outage.sinceNanos) / GAPS_PER_OUTAGE);
+            outage.nextTryNanos = now + (loading ? LOADING_GAP_NANOS : gap);
+        }
+        return due;
     }
 
     public void served(Span span) {

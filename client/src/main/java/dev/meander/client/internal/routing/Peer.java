@@ -20,6 +20,16 @@ public final class Peer {
 
     /** In percent. Below it a read seldom waits for another at the server. */
     private static final int LIGHT_LOAD = 35;
+    /** After a pause of all, the first server to answer is about so far ahead of the last. */
+    static final long PROMPT_NANOS = 500_000_000;
+
+    private static final int FIRST_READS = 16;
+
+    /** Enough to keep a thread busy over a round trip of 20 ms. */
+    static final int MOST_READS = 1024;
+
+    /** Longer than a server lets a read wait for its turn. */
+    static final long READ_PERIOD_NANOS = 150_000_000;
 
     /** The server through which this one is called, or null if it is called directly. */
     public final @Nullable Peer relay;
@@ -52,13 +62,20 @@ public final class Peer {
     /** The last call found a server of another cluster at its address. */
     boolean displaced;
 
-    final LoadingWindow whileLoading = new LoadingWindow();
+    /** For reads of the ground. */
+    public final Window reads = new Window(FIRST_READS, MOST_READS, READ_PERIOD_NANOS);
+
+    /** For the questions that only a leader can answer. Another thread of the server does that. */
+    public final Window lookups = new Window(FIRST_READS, MOST_READS, READ_PERIOD_NANOS);
 
     /** Reads sent to it in this pass of the loop, which will all leave in one write. */
     int gathered;
 
     /** It is to be pinged in this pass, so a read for it would cost no write either. */
     boolean witnessing;
+
+    /** When it last ended a stall, or said that requests had waited too long. */
+    long lateNanos = NEVER;
 
     private long latencyNanos;
     private long observedNanos = NEVER;
@@ -115,6 +132,11 @@ public final class Peer {
     /** Whether it has been silent for so long that its reads should go elsewhere, whatever that costs. One that is always slow is given longer. */
     public boolean isStalled(long now) {
         return isDown(now) || silenceNanos(now) > Math.max(FailureDetector.STALLED_NANOS, 3 * latencyNanos);
+    }
+
+    /** Whether it has been neither stalled nor busy lately. Another's silence says nothing against that one unless so. */
+    boolean isPrompt(long now) {
+        return now - lateNanos > PROMPT_NANOS && !isStalled(now);
     }
 
     /** Whether it has just shown that it is alive. */

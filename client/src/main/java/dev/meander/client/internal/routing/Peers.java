@@ -6,6 +6,7 @@ import dev.meander.protocol.FlatReply;
 import dev.meander.protocol.FlatRequest;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Loop;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.WholeAnswer;
 import dev.meander.protocol.Wire;
@@ -14,6 +15,7 @@ import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.QueryReply;
 import dev.meander.wire.Server;
 import dev.meander.wire.Warmth;
 import java.time.Duration;
@@ -65,11 +67,22 @@ public final class Peers {
 
     private @Nullable Peer lastHeard;
 
-    private final ReadWindow window = new ReadWindow();
+    private final Backlog backlog;
+    private final OverloadDetector overload;
     private volatile long pagingUntilNanos;
     private final ReadsInFlight inFlight = new ReadsInFlight();
 
-    Peers(Loop loop, Calls calls, Calls reads, ClusterMap map, HedgeDelay hedgeDelay, Stamps stamps) {
+    Peers(
+            Loop loop,
+            Calls calls,
+            Calls reads,
+            ClusterMap map,
+            HedgeDelay hedgeDelay,
+            Stamps stamps,
+            Backlog backlog,
+            OverloadDetector overload) {
+        this.overload = overload;
+        this.backlog = backlog;
         this.map = map;
         this.loop = loop;
         this.stamps = stamps;
@@ -90,9 +103,10 @@ public final class Peers {
     /** For a call that a healthy server answers at once. If {@code timed}, its delay says how fast the server is. */
     public void read(Peer peer, Message.Builder request, long timeoutNanos, boolean timed, Consumer<Message> onReply) {
         long sent = loop.nanos();
-        sentRead(peer, timed, request.hasPing(), sent);
+        boolean ping = request.hasPing();
+        sentRead(peer, timed, ping, sent);
         send(peer, reads, request, timeoutNanos, reply -> {
-            endedRead(peer, sent, timed, reply);
+            endedRead(peer, sent, timed, ping, reply);
             onReply.accept(reply);
         });
     }
@@ -111,10 +125,11 @@ public final class Peers {
             long timeoutNanos,
             Calls.FlatReplies onReply) {
         sentRead(peer, true, query == null, sent);
-        return reads.call(peer.server.getAddress(), query, 0, grant, sent + timeoutNanos, new Calls.FlatReplies() {
+        int timeoutMs = query == null ? 0 : timeoutMs(peer, timeoutNanos);
+        return reads.call(peer.server.getAddress(), query, timeoutMs, grant, sent + timeoutNanos, new Calls.FlatReplies() {
             @Override
             public void accept(Message reply) {
-                endedRead(peer, sent, true, reply);
+                endedRead(peer, sent, true, query == null, reply);
                 onReply.accept(reply);
             }
 
@@ -135,6 +150,11 @@ public final class Peers {
             extras.answered();
             heardTime(whole.timeMs(), whole.timeIsGuessed(), now);
             endedRead(peer, sent, true, isSmallAnswer(whole.rowGroups().size()), now);
+            double ease = Window.easeOf(header.queuedMs());
+            if (ease < 0) {
+                late(peer, now);
+            }
+            answered(peer.reads, ease, sent, now);
         } else {
             endedRead(peer, sent, false, true, now);
         }
@@ -148,7 +168,9 @@ public final class Peers {
     /** The account of every request on a read link. One {@code endedRead} must follow. */
     private void sentRead(Peer peer, boolean timed, boolean ping, long now) {
         peer.detector.owe(now);
-        window.sent(now);
+        if (!ping) {
+            peer.reads.sent(1, now);
+        }
         if (!timed) {
             pagingUntilNanos = now + PAGE_NANOS;
         } else if (!ping && peer.gathered++ == 0) {
@@ -157,22 +179,20 @@ public final class Peers {
         reads.setCluster(calls.cluster());
     }
 
-    private void endedRead(Peer peer, long sent, boolean timed, Message reply) {
+    private void endedRead(Peer peer, long sent, boolean timed, boolean ping, Message reply) {
         long now = loop.nanos();
         heard(peer, peer.detector, reply, now);
         endedRead(peer, sent, reply.hasQueryReply() || reply.hasFetchReply(), timed && isSmallAnswer(reply), now);
+        if (!ping) {
+            ended(peer.reads, reply, sent, now);
+        }
     }
 
     /** What holds for a reply in any encoding, once it has been heard. {@code timed}: its delay says how fast the server is. */
     private void endedRead(Peer peer, long sent, boolean hasRows, boolean timed, long now) {
         peer.detector.settle();
-        window.answered(sent);
         if (hasRows) {
             peer.detector.answeredRead(sent);
-            peer.whileLoading.answered(now - sent, peer.detector.owed());
-        }
-        if (!peer.isLoading()) {
-            peer.whileLoading.reset();
         }
         if (timed) {
             peer.observe(now - sent, slowNanos(), now);
@@ -180,8 +200,41 @@ public final class Peers {
         }
     }
 
-    public boolean hasRoomForReads() {
-        return window.hasRoom(loop.nanos());
+    /** As {@link #call}, for a question to a leader, which needs room among its {@link Peer#lookups}. */
+    public void lookUp(Peer peer, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        long sent = loop.nanos();
+        peer.lookups.sent(1, sent);
+        call(peer, request, timeoutNanos, reply -> {
+            ended(peer.lookups, reply, sent, loop.nanos());
+            onReply.accept(reply);
+        });
+    }
+
+    private void ended(Window window, Message reply, long sentNanos, long now) {
+        if (isLost(reply)) {
+            window.ended(1, sentNanos);
+            window.restart(now);
+        } else if (Window.isBusy(reply.getFailure())) {
+            window.ended(1, sentNanos);
+            window.refused(1, sentNanos, now);
+            backlog.replied(window, now);
+        } else {
+            answered(window, Math.min(isUseful(reply) ? 1 : 0, Window.easeOf(reply)), sentNanos, now);
+        }
+    }
+
+    /** For a reply in any encoding that is no refusal. */
+    private void answered(Window window, double ease, long sentNanos, long now) {
+        window.ended(1, sentNanos);
+        window.answered(1, ease, sentNanos, now);
+        backlog.replied(window, now);
+    }
+
+    /** A replica that has no lease, or has yet to load its ranges, replies quickly and answers nothing. */
+    private static boolean isUseful(Message reply) {
+        QueryReply query = reply.getQueryReply();
+        return !reply.hasFailure()
+                && (!reply.hasQueryReply() || query.getWhole() || query.getAnsweredCount() > 0 || query.hasReadUpTo());
     }
 
     /** See {@link ReadsInFlight}. From any thread. */
@@ -301,16 +354,16 @@ public final class Peers {
         return peer.isDown(loop.nanos()) || reads.hasClosed(peer.server.getAddress());
     }
 
-    /** The voters that are not down. */
-    List<Peer> answering(Members members, long now) {
-        List<Peer> answering = new ArrayList<>();
+    /** The voters through which one that is down may be tried. A relay would only add to the work of any that is late. */
+    List<Peer> relays(Members members, long now) {
+        List<Peer> relays = new ArrayList<>();
         for (long voter : members.getVotersList()) {
             Peer peer = ofReplica(voter);
-            if (peer != null && !peer.isDown(now)) {
-                answering.add(peer);
+            if (peer != null && peer.isPrompt(now)) {
+                relays.add(peer);
             }
         }
-        return answering;
+        return relays;
     }
 
     /** The server that answered last, if any has. */
@@ -341,12 +394,29 @@ public final class Peers {
         }
     }
 
+    /** Tells the server not to begin the request once this time has passed. */
+    public static void setTimeout(Peer peer, Message.Builder request, long nanos) {
+        request.setTimeoutMs(timeoutMs(peer, nanos));
+    }
+
+    private static int timeoutMs(Peer peer, long nanos) {
+        return peer.clusterVersion >= Protocol.SINCE_0_7 ? (int) Math.max(1, nanos / 1_000_000) : 0;
+    }
+
     private void send(Peer peer, Calls direct, Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
+        if (request.getTimeoutMs() == 0 && !request.hasPing()) {
+            setTimeout(peer, request, timeoutNanos);
+        }
         if (peer.relay == null) {
             direct.call(peer.server.getAddress(), request, timeoutNanos, onReply);
         } else {
             Relayed.call(calls, peer.relay.server.getAddress(), peer.server.getId(), request, timeoutNanos, onReply);
         }
+    }
+
+    private void late(Peer peer, long now) {
+        peer.lateNanos = now;
+        extras.late(now);
     }
 
     /** The time by which items expire, as the last reply to a read told it. */
@@ -363,11 +433,21 @@ public final class Peers {
         if (!reply.hasPing() && !reply.hasFailure()) {
             extras.answered();
         }
+        if (Window.easeOf(reply) < 0 || Window.isBusy(reply.getFailure())) {
+            late(peer, now);
+        }
         heard(peer, detector, reply.getWarmth(), reply.getClock(), reply.getVersion(), now);
         heardTime(reply.getTimeMs(), reply.getTimeIsGuessed(), now);
     }
 
     private void heard(Peer peer, FailureDetector detector, Warmth warmth, long clock, int version, long now) {
+        if (peer.isStalled(now)) {
+            peer.reads.restart(now);
+            late(peer, now);
+            if (peer.isDown(now)) {
+                overload.interrupted();
+            }
+        }
         detector.heard(now);
         peer.warmth = warmth;
         peer.warmthNanos = now;

@@ -4,12 +4,16 @@ import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
 import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
 import dev.meander.wire.WriteResult;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Queues writes by home range, finds each home's leader once for all of them, and hands them to the sender. */
 final class Lanes {
@@ -22,6 +26,10 @@ final class Lanes {
 
     /** So many writes can time out together and still end on time. */
     private static final int FLOOD_WRITES = 32_768;
+
+    private static final long SHED_NANOS = 100_000_000;
+    private static final Failure SHED =
+            Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
 
     /** Takes back the writes that leave a lane unsent. */
     interface Owner {
@@ -38,7 +46,10 @@ final class Lanes {
     }
 
     private final class Lane {
-        final WriteQueue queue = new WriteQueue();
+        final WriteQueue singles = new WriteQueue();
+        /** These pass another window, and must not hold up the rest when that is full. */
+        final WriteQueue patients = new WriteQueue();
+
         final LeaderSearch search = new LeaderSearch(cluster.peers);
         Route route;
         long notBeforeNanos;
@@ -46,8 +57,24 @@ final class Lanes {
         /** Its leader fell silent or was not found, so single writes look for one: all of them would swamp the replicas. */
         boolean leaderless;
 
+        /** Its first single write has found no room in its leader's window. */
+        boolean full;
+
         Lane(Route route) {
             this.route = route;
+        }
+
+        boolean isEmpty() {
+            return singles.isEmpty() && patients.isEmpty();
+        }
+
+        int size() {
+            return singles.size() + patients.size();
+        }
+
+        void takeAll(Consumer<PendingWrite> to) {
+            singles.takeAll(to);
+            patients.takeAll(to);
         }
     }
 
@@ -72,10 +99,11 @@ final class Lanes {
         }
         lane.filedNanos = now;
         lane.leaderless |= pending.heldBy != null && pending.heldBy.isDown(now);
-        if (lane.queue.isEmpty()) {
+        if (lane.isEmpty()) {
             waiting.add(lane);
         }
-        lane.queue.add(pending);
+        pending.waitingSinceNanos = Math.min(pending.waitingSinceNanos, now);
+        (pending.isPatient() ? lane.patients : lane.singles).add(pending);
     }
 
     LeaderSearch search(Route route) {
@@ -95,12 +123,36 @@ final class Lanes {
     }
 
     void drain(long now) {
-        waiting.removeIf(lane -> drain(lane, now));
+        List<Lane> served = new ArrayList<>(0);
+        waiting.removeIf(lane -> {
+            int before = lane.size();
+            drain(lane, now);
+            return lane.isEmpty() || (lane.size() < before && served.add(lane));
+        });
+        // Lanes take turns at their leader's window.
+        waiting.addAll(served);
+    }
+
+    /** In an overload, refuses the single writes that have waited for room for more than a short time. */
+    void shedOverload(long now) {
+        List<Lane> full = waiting.stream().filter(lane -> lane.full).toList();
+        if (cluster.overload.shedsWrites(
+                full.stream().mapToInt(lane -> lane.singles.size()).sum(), now)) {
+            for (Lane lane : full) {
+                while (!lane.singles.isEmpty() && now - lane.singles.first().waitingSinceNanos > SHED_NANOS) {
+                    cluster.overload.shed(now);
+                    owner.refuse(lane.singles.remove(), SHED);
+                }
+            }
+        }
     }
 
     void returnLate(long now) {
-        waiting.forEach(lane -> lane.queue.takeLate(now, owner::reconsider));
-        if (waiting.stream().mapToLong(lane -> lane.queue.size()).sum() > FLOOD_WRITES) {
+        waiting.forEach(lane -> {
+            lane.singles.takeLate(now, owner::reconsider);
+            lane.patients.takeLate(now, owner::reconsider);
+        });
+        if (waiting.stream().mapToLong(Lane::size).sum() > FLOOD_WRITES) {
             waiting.forEach(this::shed);
         }
     }
@@ -110,13 +162,12 @@ final class Lanes {
         cluster.watchVoters(lane.route);
         if (lane.leaderless && !cluster.reachesMajority(lane.route)) {
             Failure failure = cluster.unavailable(lane.route, "");
-            lane.queue.take(
-                    pending -> !pending.inDoubt && !pending.caller.isBulk(), pending -> owner.refuse(pending, failure));
+            lane.singles.takeAll(pending -> owner.refuse(pending, failure));
         }
     }
 
     void returnAll() {
-        waiting.forEach(lane -> lane.queue.takeAll(owner::reconsider));
+        waiting.forEach(lane -> lane.takeAll(owner::reconsider));
     }
 
     /** Only while no write is in progress. */
@@ -147,43 +198,50 @@ final class Lanes {
         return lane;
     }
 
-    /** True when the lane is left empty. */
-    private boolean drain(Lane lane, long now) {
-        if (lane.queue.isEmpty() || now < lane.notBeforeNanos) {
-            return lane.queue.isEmpty();
+    private void drain(Lane lane, long now) {
+        lane.full = false;
+        if (lane.isEmpty() || now < lane.notBeforeNanos) {
+            return;
         }
-        Route route = cluster.map.route(lane.queue.first().homeKey());
+        Route route = cluster.map.route(
+                (lane.singles.isEmpty() ? lane.patients : lane.singles).first().homeKey());
         if (route == null || route.range().getId() != lane.route.range().getId()) {
-            lane.queue.takeAll(owner::reconsider);
-            return true;
+            lane.takeAll(owner::reconsider);
+            return;
         }
         lane.route = route;
         Peer peer = lane.search.next(route, now);
         if (peer == null) {
             endRound(lane, now);
         } else if (owner.isFresh(peer, now)) {
-            for (; !lane.queue.isEmpty(); lane.queue.remove()) {
-                PendingWrite pending = lane.queue.first();
-                if (pending.done
-                        || pending.deadlineNanos <= now
-                        || pending.isAbandoned(peer.clusterVersion)
-                        || !route.span().contains(pending.homeKey())) {
-                    owner.reconsider(pending);
-                } else if (peer.equals(pending.heldBy)) {
-                    owner.delay(pending);
-                } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
-                    // It would most likely end in doubt, and hold up those that have the time.
-                    owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
-                } else if (!sender.offer(peer, pending)) {
-                    break;
-                } else if (lane.leaderless) {
-                    lane.queue.remove().scout = true;
-                    lane.notBeforeNanos = now + SCOUT_GAP_NANOS;
-                    break;
-                }
+            offer(lane, lane.patients, peer, now);
+            lane.full = !offer(lane, lane.singles, peer, now) && !lane.leaderless;
+        }
+    }
+
+    /** False if a write has found no room. */
+    private boolean offer(Lane lane, WriteQueue queue, Peer peer, long now) {
+        Route route = lane.route;
+        for (; !queue.isEmpty() && now >= lane.notBeforeNanos; queue.remove()) {
+            PendingWrite pending = queue.first();
+            if (pending.done
+                    || pending.deadlineNanos <= now
+                    || pending.isAbandoned(peer.clusterVersion)
+                    || !route.span().contains(pending.homeKey())) {
+                owner.reconsider(pending);
+            } else if (peer.equals(pending.heldBy)) {
+                owner.delay(pending);
+            } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
+                // It would most likely end in doubt, and hold up those that have the time.
+                owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
+            } else if (!sender.offer(peer, pending)) {
+                return false;
+            } else if (lane.leaderless) {
+                pending.scout = true;
+                lane.notBeforeNanos = now + SCOUT_GAP_NANOS;
             }
         }
-        return lane.queue.isEmpty();
+        return true;
     }
 
     private void endRound(Lane lane, long now) {
@@ -194,7 +252,7 @@ final class Lanes {
             // Later writes get their own round at once, and with it a quick answer.
             lane.notBeforeNanos = now;
             Failure failure = cluster.unavailable(lane.route, "");
-            lane.queue.takeAll(pending -> owner.refuse(pending, failure));
+            lane.takeAll(pending -> owner.refuse(pending, failure));
         }
     }
 }

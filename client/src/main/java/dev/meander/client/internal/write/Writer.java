@@ -9,6 +9,7 @@ import dev.meander.client.internal.call.Usage;
 import dev.meander.client.internal.routing.Cluster;
 import dev.meander.client.internal.routing.LeaderSearch;
 import dev.meander.client.internal.routing.Peer;
+import dev.meander.client.internal.routing.Window;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Increments;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what becomes of each write: another attempt, or its outcome. A released write is in exactly one place: ready,
- * delayed, among the resends, in its home's lane, or with the sender.
+ * delayed, in its home's lane, or with the sender.
  */
 public final class Writer implements Lanes.Owner {
     private static final long TICK_NANOS = 25_000_000;
@@ -40,7 +41,6 @@ public final class Writer implements Lanes.Owner {
     private final WriteOrder order;
     private final WriteSender sender;
     private final Lanes lanes;
-    private final Resends resends;
     private final ArrayDeque<PendingWrite> ready = new ArrayDeque<>();
     private final List<PendingWrite> delayed = new ArrayList<>();
     private boolean flushing;
@@ -54,7 +54,6 @@ public final class Writer implements Lanes.Owner {
         this.options = options;
         this.sender = new WriteSender(cluster, this::attempted);
         this.lanes = new Lanes(cluster, sender, this, options.timeout().toNanos());
-        this.resends = new Resends(cluster.loop);
     }
 
     /** False, with nothing done, if too many writes are waiting. */
@@ -78,7 +77,6 @@ public final class Writer implements Lanes.Owner {
         sender.recallAll(Errors.CLOSED);
         ready.addAll(delayed);
         delayed.clear();
-        resends.releaseAll(ready::add);
         lanes.returnAll();
         flush();
     }
@@ -125,9 +123,9 @@ public final class Writer implements Lanes.Owner {
                     ErrorCode.OUTCOME_UNKNOWN,
                     pending.refusal.isEmpty() ? "no reply in time" : pending.refusal);
         }
-        resends.release(now, ready::add);
         lanes.returnLate(now);
         flush();
+        lanes.shedOverload(now);
         ticking = !order.isEmpty();
         if (ticking) {
             cluster.loop.schedule(TICK_NANOS, this::tick);
@@ -273,12 +271,12 @@ public final class Writer implements Lanes.Owner {
     }
 
     private void resend(PendingWrite pending) {
-        if (pending.refusedBy == null) {
-            delayed.add(pending);
-        } else {
-            resends.add(pending.refusedBy, pending);
+        if (pending.refusedBy != null) {
+            sender.turnedAway(pending.refusedBy, pending);
             pending.refusedBy = null;
+            pending.resent = true;
         }
+        delayed.add(pending);
     }
 
     private void expire(PendingWrite pending, @Nullable Route route, long now) {
@@ -305,7 +303,6 @@ public final class Writer implements Lanes.Owner {
         }
         if (!result.hasFailure()) {
             cluster.outages.served(pending.homeKey());
-            resends.answered(peer, pending);
             order.finish(
                     pending,
                     new Outcome(
@@ -336,7 +333,6 @@ public final class Writer implements Lanes.Owner {
         }
         switch (failure.getCode()) {
             case CONFLICT -> {
-                resends.answered(peer, pending);
                 if (failure.getCause().equals(Wire.OVERTAKEN)) {
                     overtaken(pending, peer, failure);
                 } else {
@@ -372,11 +368,16 @@ public final class Writer implements Lanes.Owner {
             }
             case NOT_SENT -> handedBack(pending, failure);
             case OVERLOADED -> {
-                pending.refusedBy = peer;
-                if (pending.caller.isBulk()) {
-                    resend(pending);
+                if (Window.isBusy(failure)) {
+                    // The window has narrowed, and decides when it goes again.
+                    ready.add(pending);
                 } else {
-                    refuse(pending, failure);
+                    pending.refusedBy = peer;
+                    if (pending.caller.isBulk()) {
+                        resend(pending);
+                    } else {
+                        refuse(pending, failure);
+                    }
                 }
             }
             case INVALID, TOO_LARGE, UNAUTHORIZED ->

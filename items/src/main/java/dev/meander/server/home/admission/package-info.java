@@ -15,7 +15,6 @@
  * <p>A prompt queue takes any burst, and a logged write can no longer be refused. So the writes of batches
  * also wait for room in a {@code Window} before they are logged.
  *
- * <p>Late queues may together fill only half of the server's memory for writes ({@code WriteBudget}). A client resends
- * refused writes only as fast as its other writes are saved (the client's {@code Resends} and {@code RetryBudget}).
+ * <p>Late queues may together fill only half of the server's memory for writes ({@code WriteBudget}).
  */
 package dev.meander.server.home.admission;

@@ -1,0 +1,194 @@
+package dev.meander.client.internal.routing;
+
+import dev.meander.protocol.ClusterMap.Route;
+import dev.meander.protocol.Loop;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The reads that wait for room in a {@link Window}. Each range has a line, and the lines take turns at each window, so a crowd
+ * delays only itself. A read that has waited for some time is <em>overdue</em>. In an overload it is then shed. Otherwise
+ * newer reads mostly go before it, so that the backlog of a failure does not make them late too.
+ */
+public final class Backlog {
+    /** Windows also open as time passes. */
+    private static final long TICK_NANOS = 5_000_000;
+
+    private static final long OVERDUE_NANOS = 30_000_000;
+
+    /** If the overdue had no turns of their own, callers that ask again as soon as they are answered would starve them. */
+    private static final int TURNS_PER_OVERDUE = 4;
+
+    /** Shedding a read of which a part is done wastes that part. */
+    private static final long SHED_BEGUN_NANOS = 500_000_000;
+
+    /** A read that can wait. */
+    public interface Waiter {
+        /** Tries again. It leaves its place unless it still finds no room. */
+        void resume();
+
+        /** Whether it has time until its deadline, however overloaded the servers are. */
+        boolean isPatient();
+
+        boolean hasBegun();
+
+        /** Fails it as overloaded. */
+        void shed(Route route);
+    }
+
+    /** A read's place in a line. */
+    public final class Place {
+        private final Line line;
+        private final Waiter waiter;
+        private final long sinceNanos;
+
+        private Place(Line line, Waiter waiter, long sinceNanos) {
+            this.line = line;
+            this.waiter = waiter;
+            this.sinceNanos = sinceNanos;
+        }
+
+        public boolean isFor(Route route) {
+            return line.route.range().getId() == route.range().getId();
+        }
+
+        public void leave() {
+            waiting -= line.fresh.remove(this) || line.overdue.remove(this) ? 1 : 0;
+        }
+    }
+
+    private static final class Line {
+        final Set<Place> fresh = new LinkedHashSet<>();
+        final Set<Place> overdue = new LinkedHashSet<>();
+
+        /** Those at which it has a turn. */
+        final Set<Window> windows = new LinkedHashSet<>();
+
+        Route route;
+        int served;
+
+        Line(Route route) {
+            this.route = route;
+        }
+
+        boolean isEmpty() {
+            return fresh.isEmpty() && overdue.isEmpty();
+        }
+
+        Set<Place> next() {
+            return fresh.isEmpty() || (served % TURNS_PER_OVERDUE == 0 && !overdue.isEmpty()) ? overdue : fresh;
+        }
+
+        void age(long now) {
+            for (Iterator<Place> each = fresh.iterator(); each.hasNext(); ) {
+                Place place = each.next();
+                if (now - place.sinceNanos < OVERDUE_NANOS) {
+                    return;
+                }
+                each.remove();
+                overdue.add(place);
+            }
+        }
+    }
+
+    private final Loop loop;
+    private final Crowds crowds;
+    private final OverloadDetector detector;
+    private final Map<Long, Line> lines = new LinkedHashMap<>();
+    private final Map<Window, ArrayDeque<Line>> turns = new LinkedHashMap<>();
+    private int waiting;
+    private boolean ticking;
+
+    Backlog(Loop loop, Crowds crowds, OverloadDetector detector) {
+        this.detector = detector;
+        this.loop = loop;
+        this.crowds = crowds;
+    }
+
+    /** Waits for any of the windows. {@code sinceNanos} is when the read first had to wait. */
+    public Place join(Route route, List<Window> windows, Waiter waiter, long sinceNanos) {
+        Line line = lines.computeIfAbsent(route.range().getId(), id -> new Line(route));
+        line.route = route;
+        Place place = new Place(line, waiter, sinceNanos);
+        line.fresh.add(place);
+        waiting++;
+        for (Window window : windows) {
+            if (line.windows.add(window)) {
+                turns.computeIfAbsent(window, key -> new ArrayDeque<>()).add(line);
+            }
+        }
+        if (!ticking) {
+            ticking = true;
+            loop.schedule(TICK_NANOS, this::tick);
+        }
+        return place;
+    }
+
+    /** A reply has freed a place in this window. It goes to those that wait, before the reply's caller can take it. */
+    public void replied(Window window, long now) {
+        if (waiting > 0) {
+            detector.answered();
+            serve(window, now);
+        }
+    }
+
+    private void serve(Window window, long now) {
+        ArrayDeque<Line> next = turns.get(window);
+        for (int passed = 0; next != null && passed < next.size() && window.hasRoom(now); ) {
+            Line line = next.remove();
+            if (line.isEmpty()) {
+                line.windows.remove(window);
+                continue;
+            }
+            next.add(line);
+            Set<Place> places = line.next();
+            Place first = places.iterator().next();
+            if (crowds.hasRoom(line.route, now)) {
+                first.waiter.resume();
+            }
+            if (places.contains(first)) {
+                passed++;
+            } else {
+                passed = 0;
+                line.served++;
+            }
+        }
+    }
+
+    private void tick() {
+        long now = loop.nanos();
+        List.copyOf(turns.keySet()).forEach(window -> serve(window, now));
+        boolean overloaded = detector.shedsReads(waiting, now);
+        for (Line line : List.copyOf(lines.values())) {
+            line.age(now);
+            if ((overloaded || crowds.hasLasted(line.route, now)) && shed(line, now) && overloaded) {
+                detector.shed(now);
+            }
+        }
+        lines.values().removeIf(Line::isEmpty);
+        ticking = waiting > 0;
+        if (ticking) {
+            loop.schedule(TICK_NANOS, this::tick);
+        } else {
+            turns.clear();
+        }
+    }
+
+    /** Whether it has shed any. */
+    private boolean shed(Line line, long now) {
+        List<Place> late = line.overdue.stream()
+                .filter(place -> !place.waiter.isPatient()
+                        && (!place.waiter.hasBegun() || now - place.sinceNanos > SHED_BEGUN_NANOS))
+                .toList();
+        for (Place place : late) {
+            place.leave();
+            place.waiter.shed(line.route);
+        }
+        return !late.isEmpty();
+    }
+}

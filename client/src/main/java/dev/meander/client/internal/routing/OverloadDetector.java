@@ -1,0 +1,68 @@
+package dev.meander.client.internal.routing;
+
+/**
+ * Tells an overload from a burst or a failure, by the calls that wait for room in a {@link Window}. Only in an overload does
+ * their number not fall for seconds on end, though servers are answering. It is over once no call has had to be shed for a while.
+ */
+public final class OverloadDetector {
+    private static final long PERIOD_NANOS = 1_000_000_000;
+
+    /** One more than a failure may last. */
+    private static final int PERIODS = 3;
+
+    private static final long CALM_NANOS = 2_000_000_000L;
+
+    private long periodEndNanos = Long.MIN_VALUE / 2;
+    private int reads;
+    private int writes;
+    private int waitingBefore;
+    private int waitingEarlier;
+    private boolean answered;
+    private boolean interrupted;
+    private int backedUpPeriods;
+    private long overloadedUntilNanos = Long.MIN_VALUE;
+
+    /** A server has answered a call, if only to say that it is busy. */
+    public void answered() {
+        answered = true;
+    }
+
+    /** A server has just come back, so the backlog may be that of its absence. */
+    void interrupted() {
+        interrupted = true;
+    }
+
+    /** Takes how many reads wait. To be called often while any does. */
+    boolean shedsReads(int count, long now) {
+        reads = count;
+        return isOverloaded(now);
+    }
+
+    /** Likewise. */
+    public boolean shedsWrites(int count, long now) {
+        writes = count;
+        return isOverloaded(now);
+    }
+
+    private boolean isOverloaded(long now) {
+        int waiting = reads + writes;
+        if (now >= periodEndNanos) {
+            boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
+            backedUpPeriods = watched && answered && !interrupted && waiting > 0 ? backedUpPeriods + 1 : 0;
+            if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier) {
+                shed(now);
+            }
+            waitingEarlier = waitingBefore;
+            interrupted = false;
+            periodEndNanos = now + PERIOD_NANOS;
+            waitingBefore = waiting;
+            answered = false;
+        }
+        return now < overloadedUntilNanos;
+    }
+
+    /** A call has been refused for the overload, which therefore lasts. */
+    public void shed(long now) {
+        overloadedUntilNanos = now + CALM_NANOS;
+    }
+}
