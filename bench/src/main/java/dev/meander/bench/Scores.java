@@ -96,6 +96,7 @@ final class Scores {
                 tally.add(Count.FAILED_QUERIES, 1);
             } else {
                 int searching = answer.serversContacted() - answer.witnesses();
+                tally.record(Spread.ANSWERED, micros);
                 tally.add(Count.ITEMS_RETURNED, answer.size());
                 tally.record(Spread.SERVERS, answer.serversContacted());
                 tally.record(Spread.SEARCHING, searching);

@@ -38,6 +38,8 @@ public final class Tally {
     /** Things that have percentiles. Times are in microseconds. */
     public enum Spread {
         QUERY,
+        /** The queries that did not fail. */
+        ANSWERED,
         NEAREST,
         RADIUS,
         STADIUM,
