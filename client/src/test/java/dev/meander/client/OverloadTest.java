@@ -176,7 +176,7 @@ class OverloadTest {
             most = Math.max(most, cluster.received(QUERY).size() - before - done);
         }
 
-        assertThat(most).isBetween(1000, 1050);
+        assertThat(most).isBetween(1000, 3 * 1024);
         assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
     }
 
@@ -238,7 +238,7 @@ class OverloadTest {
 
         assertThat(offer(5000, 2, i -> client.search(HERE)))
                 .allMatch(ending -> ending.error.equals(Optional.of(ErrorCode.OVERLOADED)));
-        assertThat(cluster.received(QUERY).size() - before).isBetween(50, 500);
+        assertThat(cluster.received(QUERY).size() - before).isBetween(10, 100);
 
         List.of(1, 2, 3).forEach(id -> cluster.server(id).overloaded = false);
         assertThat(offer(5000, 1, i -> client.search(HERE)))

@@ -3,6 +3,7 @@ package dev.meander.client.internal.routing;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,9 @@ public final class Backlog {
 
     /** If the overdue had no turns of their own, callers that ask again as soon as they are answered would starve them. */
     private static final int TURNS_PER_OVERDUE = 4;
+
+    /** The loop reads its replies in between, so a thread that is itself behind does not fill its windows. */
+    private static final int READS_PER_PASS = 16;
 
     /** Shedding a read of which a part is done wastes that part. */
     private static final long SHED_BEGUN_NANOS = 500_000_000;
@@ -101,6 +105,10 @@ public final class Backlog {
     private final OverloadDetector detector;
     private final Map<Long, Line> lines = new LinkedHashMap<>();
     private final Map<Window, ArrayDeque<Line>> turns = new LinkedHashMap<>();
+    /** Those that may have room, for the next pass of the loop. */
+    private final Set<Window> opened = new LinkedHashSet<>();
+
+    private int replies;
     private int waiting;
     private boolean ticking;
 
@@ -129,17 +137,44 @@ public final class Backlog {
         return place;
     }
 
-    /** A reply has freed a place in this window. It goes to those that wait, before the reply's caller can take it. */
+    /** A reply has freed a place in this window. Now and then it goes to one that waits before the reply's caller can take it. */
     public void replied(Window window, long now) {
         if (waiting > 0) {
             detector.answered();
-            serve(window, now);
+            if (++replies % TURNS_PER_OVERDUE == 0) {
+                serve(window, 1, now);
+            }
+            serveSoon(window);
         }
     }
 
-    private void serve(Window window, long now) {
+    private void serveSoon(Window window) {
+        if (turns.containsKey(window) && opened.add(window) && opened.size() == 1) {
+            loop.execute(this::serveOpened);
+        }
+    }
+
+    private void serveOpened() {
+        List<Window> windows = List.copyOf(opened);
+        opened.clear();
+        long now = loop.nanos();
+        int left = READS_PER_PASS;
+        List<Window> unfinished = new ArrayList<>(1);
+        for (Window window : windows) {
+            if (left == 0) {
+                serveSoon(window);
+            } else if ((left = serve(window, left, now)) == 0) {
+                unfinished.add(window);
+            }
+        }
+        unfinished.forEach(this::serveSoon);
+    }
+
+    /** Lets up to so many go on, and returns how many more it could have. */
+    private int serve(Window window, int most, long now) {
         ArrayDeque<Line> next = turns.get(window);
-        for (int passed = 0; next != null && passed < next.size() && window.hasRoom(now); ) {
+        int left = most;
+        for (int passed = 0; next != null && passed < next.size() && left > 0 && window.hasRoom(now); ) {
             Line line = next.remove();
             if (line.isEmpty()) {
                 line.windows.remove(window);
@@ -156,13 +191,15 @@ public final class Backlog {
             } else {
                 passed = 0;
                 line.served++;
+                left--;
             }
         }
+        return left;
     }
 
     private void tick() {
         long now = loop.nanos();
-        List.copyOf(turns.keySet()).forEach(window -> serve(window, now));
+        turns.keySet().forEach(this::serveSoon);
         boolean overloaded = detector.shedsReads(waiting, now);
         for (Line line : List.copyOf(lines.values())) {
             line.age(now);
