@@ -24,6 +24,8 @@ public abstract class WaitingOperation extends Operation implements Backlog.Wait
             stopWaiting();
             sinceNanos = Math.min(sinceNanos, cluster.loop.nanos());
             place = cluster.backlog.join(route, windows, this, sinceNanos);
+        } else {
+            place.await(windows);
         }
     }
 

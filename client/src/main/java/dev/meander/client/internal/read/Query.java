@@ -192,6 +192,9 @@ class Query extends GroundRead<Piece> {
 
     /** {@code sole}: no other timely ask is, or is about to be, in flight. */
     final void send(Peer peer, List<Piece> pieces, boolean withSpans, boolean sole) {
+        if (!findsRoom(pieces.get(0).route(), peer)) {
+            return;
+        }
         // A server gives hints only for spans that were named.
         boolean named = withSpans || wasRefused() || metColdGround;
         asked = true;

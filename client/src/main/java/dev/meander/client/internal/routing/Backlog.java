@@ -61,6 +61,15 @@ public final class Backlog {
             return line.route.range().getId() == route.range().getId();
         }
 
+        /** Gives its line a turn at each of these. */
+        public void await(List<Window> windows) {
+            for (Window window : windows) {
+                if (line.windows.add(window)) {
+                    turns.computeIfAbsent(window, key -> new ArrayDeque<>()).add(line);
+                }
+            }
+        }
+
         public void leave() {
             waiting -= line.fresh.remove(this) || line.overdue.remove(this) ? 1 : 0;
         }
@@ -84,8 +93,15 @@ public final class Backlog {
             return fresh.isEmpty() && overdue.isEmpty();
         }
 
-        Set<Place> next() {
-            return fresh.isEmpty() || (served % TURNS_PER_OVERDUE == 0 && !overdue.isEmpty()) ? overdue : fresh;
+        /** Whether that read has left its place. */
+        boolean resumeNext() {
+            Set<Place> places =
+                    fresh.isEmpty() || (served % TURNS_PER_OVERDUE == 0 && !overdue.isEmpty()) ? overdue : fresh;
+            Place first = places.iterator().next();
+            first.waiter.resume();
+            boolean left = !places.contains(first);
+            served += left ? 1 : 0;
+            return left;
         }
 
         void age(long now) {
@@ -125,11 +141,7 @@ public final class Backlog {
         Place place = new Place(line, waiter, sinceNanos);
         line.fresh.add(place);
         waiting++;
-        for (Window window : windows) {
-            if (line.windows.add(window)) {
-                turns.computeIfAbsent(window, key -> new ArrayDeque<>()).add(line);
-            }
-        }
+        place.await(windows);
         if (!ticking) {
             ticking = true;
             loop.schedule(TICK_NANOS, this::tick);
@@ -176,22 +188,22 @@ public final class Backlog {
         int left = most;
         for (int passed = 0; next != null && passed < next.size() && left > 0 && window.hasRoom(now); ) {
             Line line = next.remove();
-            if (line.isEmpty()) {
-                line.windows.remove(window);
+            if (!line.isEmpty() && !crowds.hasRoom(line.route, now)) {
+                next.add(line);
+                passed++;
                 continue;
             }
-            next.add(line);
-            Set<Place> places = line.next();
-            Place first = places.iterator().next();
-            if (crowds.hasRoom(line.route, now)) {
-                first.waiter.resume();
-            }
-            if (places.contains(first)) {
-                passed++;
-            } else {
-                passed = 0;
-                line.served++;
+            line.windows.remove(window);
+            // A line that can make no use of the room loses its turns here, or it would be planned again at every
+            // reply.
+            if (!line.isEmpty() && line.resumeNext()) {
                 left--;
+                passed = 0;
+                if (line.windows.add(window)) {
+                    next.add(line);
+                }
+            } else if (line.windows.contains(window)) {
+                passed++;
             }
         }
         return left;
