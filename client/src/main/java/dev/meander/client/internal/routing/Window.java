@@ -25,6 +25,9 @@ public final class Window {
     /** A refusal costs its server nearly as much as an answer, so for a while only one attempt in five may meet one. */
     private static final double CAUTIOUS_GAIN = 0.25;
 
+    /** A collection or a stolen core makes all replies late for a moment, after which a pace would leave the server idle. */
+    private static final long HICCUP_NANOS = 100_000_000;
+
     private static final long MAX_PAUSE_NANOS = 1_000_000_000;
     private static final long CAUTION_NANOS = 1_000_000_000;
 
@@ -40,7 +43,7 @@ public final class Window {
     /** When the latest attempt that was served in time was sent. */
     private long timelySentNanos = Long.MIN_VALUE;
 
-    /** The attempts that were sent by then have had their effect on the pace. */
+    /** The attempts that were sent by then do not slow the pace. */
     private long slowedNanos = Long.MIN_VALUE;
 
     private long periodStartNanos = Long.MIN_VALUE / 2;
@@ -155,12 +158,11 @@ public final class Window {
     private void narrow(double units, double share, long sentNanos, long now) {
         if (size > 1) {
             size = Math.max(1, Math.min(size, inFlight(now) + units) - units * share);
+            slowedNanos = now + HICCUP_NANOS;
         } else if (sentNanos > slowedNanos) {
             size = Math.max(LEAST, size * (1 - share / 2));
-        } else {
-            return;
+            slowedNanos = now;
         }
-        slowedNanos = now;
     }
 
     private void pause(double share, long tookNanos, long now) {
