@@ -39,6 +39,9 @@ final class FakeServer {
     final List<Message> received = new ArrayList<>();
     long delayNanos;
     long replyDelayNanos;
+    /** What its replies say of their wait. */
+    int queuedMillis;
+
     boolean frozen;
     boolean dead;
     boolean overloaded;
@@ -102,6 +105,7 @@ final class FakeServer {
                 ? null
                 : reply.setCall(request.getCall())
                         .setCluster(1)
+                        .setQueuedMs(request.hasPing() || request.hasMap() ? 0 : queuedMillis)
                         .setClock(cluster.clockMicros())
                         .setCausalNanos(causalNanos)
                         .build();

@@ -10,6 +10,9 @@ public final class OverloadDetector {
     /** One more than a failure may last. */
     private static final int PERIODS = 3;
 
+    /** The backlog of a failure of 2 s takes this long to clear at two thirds of capacity, and not evenly for all clients. */
+    private static final long CATCH_UP_NANOS = 4_000_000_000L;
+
     private static final long CALM_NANOS = 2_000_000_000L;
 
     private long periodEndNanos = Long.MIN_VALUE / 2;
@@ -18,7 +21,7 @@ public final class OverloadDetector {
     private int waitingBefore;
     private int waitingEarlier;
     private boolean answered;
-    private boolean interrupted;
+    private long excusedUntilNanos = Long.MIN_VALUE;
     private int backedUpPeriods;
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
@@ -28,8 +31,8 @@ public final class OverloadDetector {
     }
 
     /** A server has just come back, so the backlog may be that of its absence. */
-    void interrupted() {
-        interrupted = true;
+    void cameBack(long now) {
+        excusedUntilNanos = now + CATCH_UP_NANOS;
     }
 
     /** Takes how many reads wait. To be called often while any does. */
@@ -48,12 +51,11 @@ public final class OverloadDetector {
         int waiting = reads + writes;
         if (now >= periodEndNanos) {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
-            backedUpPeriods = watched && answered && !interrupted && waiting > 0 ? backedUpPeriods + 1 : 0;
+            backedUpPeriods = watched && answered && now >= excusedUntilNanos && waiting > 0 ? backedUpPeriods + 1 : 0;
             if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier) {
                 shed(now);
             }
             waitingEarlier = waitingBefore;
-            interrupted = false;
             periodEndNanos = now + PERIOD_NANOS;
             waitingBefore = waiting;
             answered = false;

@@ -14,8 +14,8 @@ import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.Ping;
-import dev.meander.wire.QueryRequest;
 import dev.meander.wire.QueryReply;
+import dev.meander.wire.QueryRequest;
 import dev.meander.wire.Server;
 import dev.meander.wire.Warmth;
 import java.time.Duration;
@@ -445,7 +445,7 @@ public final class Peers {
             peer.reads.restart(now);
             late(peer, now);
             if (peer.isDown(now)) {
-                overload.interrupted();
+                overload.cameBack(now);
             }
         }
         detector.heard(now);
