@@ -98,7 +98,8 @@ class BacklogTest {
                                                 .setCause(Wire.SERVER_BUSY)));
             }
             for (int i = 0; i < 20; i++) {
-                cluster.loop.await(kind == WRITE ? client.delete("a", "x") : client.search(HERE));
+                CompletableFuture<?> call = kind == WRITE ? client.delete("a", "x") : client.search(HERE);
+                cluster.loop.await(call);
             }
         }
 

@@ -23,7 +23,7 @@ public final class Peer {
     /** After a pause of all, the first server to answer is about so far ahead of the last. */
     static final long PROMPT_NANOS = 500_000_000;
 
-    private static final int FIRST_READS = 16;
+    private static final int FIRST_READS = 8;
 
     /** Enough to keep a thread busy over a round trip of 20 ms. */
     static final int MOST_READS = 1024;

@@ -36,6 +36,10 @@ public final class Window {
     private final long periodNanos;
 
     private double size;
+
+    /** What was in flight when the last attempt left. Replies come in batches, so what is left at one of them says less. */
+    private double used;
+
     private long pausedUntilNanos = Long.MIN_VALUE;
     private long cautiousUntilNanos = Long.MIN_VALUE;
     private long lateUntilNanos = Long.MIN_VALUE;
@@ -105,6 +109,7 @@ public final class Window {
         inFlight(now);
         sentInPeriod += units;
         sentInAll += units;
+        used = inFlight(now);
     }
 
     public void ended(double units, long sentNanos) {
@@ -122,7 +127,8 @@ public final class Window {
             lateUntilNanos = Long.MIN_VALUE;
             timelySentNanos = Math.max(timelySentNanos, sentNanos);
             // A window that is not used says nothing of its receiver.
-            if (size < 2 * Math.max(inFlight(now) + units, first)) {
+            if (size < Math.max(2 * used, first)) {
+                size += FAIR_STEP * units / Math.max(units, size);
                 size += Math.max(units, size < 1 ? 1 : 0)
                         * Math.min(1, size)
                         * ease
@@ -131,9 +137,9 @@ public final class Window {
         } else if (ease < 0 && sentNanos >= timelySentNanos) {
             // Had a later attempt been served in time, this one would only have waited behind a crowd in its own range.
             lateUntilNanos = now + CAUTION_NANOS;
-            narrow(units, -ease / 2, sentNanos, now);
+            narrow(units, -ease / 2, HICCUP_NANOS, sentNanos, now);
         }
-        size = Math.min(most, size + FAIR_STEP * units / Math.max(units, size) * (ease > 0 ? 1 : 0));
+        size = Math.min(most, size);
         pause(1 - Math.max(0, ease), now - sentNanos, now);
     }
 
@@ -145,7 +151,7 @@ public final class Window {
 
     /** As {@link #refused}, for a part of a request, whose refusal has cost little. */
     public void turnedAway(double units, long sentNanos, long now) {
-        narrow(units, 1, sentNanos, now);
+        narrow(units, 1, 0, sentNanos, now);
         pause(1, now - sentNanos, now);
     }
 
@@ -155,10 +161,10 @@ public final class Window {
         lateUntilNanos = now + CAUTION_NANOS;
     }
 
-    private void narrow(double units, double share, long sentNanos, long now) {
+    private void narrow(double units, double share, long graceNanos, long sentNanos, long now) {
         if (size > 1) {
-            size = Math.max(1, Math.min(size, inFlight(now) + units) - units * share);
-            slowedNanos = now + HICCUP_NANOS;
+            size = Math.max(1, Math.min(size, used) - units * share);
+            slowedNanos = now + graceNanos;
         } else if (sentNanos > slowedNanos) {
             size = Math.max(LEAST, size * (1 - share / 2));
             slowedNanos = now;
