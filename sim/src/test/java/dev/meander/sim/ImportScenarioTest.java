@@ -87,10 +87,7 @@ class ImportScenarioTest {
     /** Loading other ranges takes so much of the processors, for a while, that searches of one that is loaded fall behind. */
     @Test
     void searchesThatFallBehindWhileRangesAreLoadedAreAnswered() {
-        long failed = failedSearches(1, 15_000);
-        KnownIssue.shows(
-                "failed searches",
-                () -> assertThat(failed).as("failed searches").isZero());
+        assertThat(failedSearches(1, 15_000)).isZero();
     }
 
     /** An import returns only after this, but other callers may search meanwhile. */

@@ -83,7 +83,6 @@ public final class Backlog {
         final Set<Window> windows = new LinkedHashSet<>();
 
         Route route;
-        int served;
 
         Line(Route route) {
             this.route = route;
@@ -94,14 +93,11 @@ public final class Backlog {
         }
 
         /** Whether that read has left its place. */
-        boolean resumeNext() {
-            Set<Place> places =
-                    fresh.isEmpty() || (served % TURNS_PER_OVERDUE == 0 && !overdue.isEmpty()) ? overdue : fresh;
+        boolean resumeNext(boolean overdueFirst) {
+            Set<Place> places = fresh.isEmpty() || (overdueFirst && !overdue.isEmpty()) ? overdue : fresh;
             Place first = places.iterator().next();
             first.waiter.resume();
-            boolean left = !places.contains(first);
-            served += left ? 1 : 0;
-            return left;
+            return !places.contains(first);
         }
 
         void age(long now) {
@@ -149,12 +145,12 @@ public final class Backlog {
         return place;
     }
 
-    /** A reply has freed a place in this window. Now and then it goes to one that waits before the reply's caller can take it. */
+    /** A reply has freed a place in this window. Now and then it goes to an overdue read, before the reply's caller can take it. */
     public void replied(Window window, long now) {
         if (waiting > 0) {
             detector.answered();
             if (++replies % TURNS_PER_OVERDUE == 0) {
-                serve(window, 1, now);
+                serve(window, 1, true, now);
             }
             serveSoon(window);
         }
@@ -175,7 +171,7 @@ public final class Backlog {
         for (Window window : windows) {
             if (left == 0) {
                 serveSoon(window);
-            } else if ((left = serve(window, left, now)) == 0) {
+            } else if ((left = serve(window, left, false, now)) == 0) {
                 unfinished.add(window);
             }
         }
@@ -183,7 +179,7 @@ public final class Backlog {
     }
 
     /** Lets up to so many go on, and returns how many more it could have. */
-    private int serve(Window window, int most, long now) {
+    private int serve(Window window, int most, boolean overdueFirst, long now) {
         ArrayDeque<Line> next = turns.get(window);
         int left = most;
         for (int passed = 0; next != null && passed < next.size() && left > 0 && window.hasRoom(now); ) {
@@ -196,7 +192,7 @@ public final class Backlog {
             line.windows.remove(window);
             // A line that can make no use of the room loses its turns here, or it would be planned again at every
             // reply.
-            if (!line.isEmpty() && line.resumeNext()) {
+            if (!line.isEmpty() && line.resumeNext(overdueFirst)) {
                 left--;
                 passed = 0;
                 if (line.windows.add(window)) {

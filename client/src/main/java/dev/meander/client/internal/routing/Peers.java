@@ -450,6 +450,9 @@ public final class Peers {
         }
         detector.heard(now);
         peer.warmth = warmth;
+        if (peer.isCold()) {
+            peer.reads.beWary(now);
+        }
         peer.warmthNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;
         if (clock != 0) {

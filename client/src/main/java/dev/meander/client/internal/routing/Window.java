@@ -28,6 +28,9 @@ public final class Window {
     /** A collection or a stolen core makes all replies late for a moment, after which a pace would leave the server idle. */
     private static final long HICCUP_NANOS = 100_000_000;
 
+    /** A window that is not used says little of its receiver. It grows only so many times, for bursts, and only in calm. */
+    private static final int IDLE_GROWTH = 16;
+
     private static final long MAX_PAUSE_NANOS = 1_000_000_000;
     private static final long CAUTION_NANOS = 1_000_000_000;
 
@@ -43,6 +46,7 @@ public final class Window {
     private long pausedUntilNanos = Long.MIN_VALUE;
     private long cautiousUntilNanos = Long.MIN_VALUE;
     private long lateUntilNanos = Long.MIN_VALUE;
+    private long waryUntilNanos = Long.MIN_VALUE;
 
     /** When the latest attempt that was served in time was sent. */
     private long timelySentNanos = Long.MIN_VALUE;
@@ -126,8 +130,7 @@ public final class Window {
         if (ease > 0) {
             lateUntilNanos = Long.MIN_VALUE;
             timelySentNanos = Math.max(timelySentNanos, sentNanos);
-            // A window that is not used says nothing of its receiver.
-            if (size < Math.max(2 * used, first)) {
+            if (size < Math.max(2 * used, now < waryUntilNanos ? first : IDLE_GROWTH * first)) {
                 size += FAIR_STEP * units / Math.max(units, size);
                 size += Math.max(units, size < 1 ? 1 : 0)
                         * Math.min(1, size)
@@ -136,7 +139,7 @@ public final class Window {
             }
         } else if (ease < 0 && sentNanos >= timelySentNanos) {
             // Had a later attempt been served in time, this one would only have waited behind a crowd in its own range.
-            lateUntilNanos = now + CAUTION_NANOS;
+            late(now);
             narrow(units, -ease / 2, HICCUP_NANOS, sentNanos, now);
         }
         size = Math.min(most, size);
@@ -145,7 +148,7 @@ public final class Window {
 
     public void refused(double units, long sentNanos, long now) {
         cautiousUntilNanos = now + CAUTION_NANOS;
-        lateUntilNanos = now + CAUTION_NANOS;
+        late(now);
         turnedAway(units, sentNanos, now);
     }
 
@@ -158,7 +161,17 @@ public final class Window {
     /** The receiver has been away, and will have a backlog or cold code when it is back. */
     public void restart(long now) {
         size = Math.min(size, 1);
+        late(now);
+    }
+
+    /** The receiver says that it is not at its usual strength. */
+    void beWary(long now) {
+        waryUntilNanos = now + CAUTION_NANOS;
+    }
+
+    private void late(long now) {
         lateUntilNanos = now + CAUTION_NANOS;
+        beWary(now);
     }
 
     private void narrow(double units, double share, long graceNanos, long sentNanos, long now) {

@@ -315,7 +315,6 @@ public final class Writer implements Lanes.Owner {
         }
         Failure failure = result.getFailure();
         if (result.getReplayed()) {
-            resends.answered(peer, pending);
             order.finish(
                     pending, new Outcome(0, false, conflictOf(pending, result).asReplayed()));
             return;
