@@ -54,7 +54,6 @@ class ShortTimeoutScenarioTest {
         stage.world.runFor(2 * SECONDS);
 
         assertThat(outcomes.stream().map(outcome -> outcome.error().code()).distinct())
-                .as("%s", outcomes.stream().map(o -> o.error().getMessage().replaceAll("\\d+", "")).distinct().toList())
                 .contains(ErrorCode.UNAVAILABLE)
                 .doesNotContain(ErrorCode.OVERLOADED);
     }

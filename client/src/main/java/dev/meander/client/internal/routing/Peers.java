@@ -184,7 +184,7 @@ public final class Peers {
         heard(peer, peer.detector, reply, now);
         endedRead(peer, sent, reply.hasQueryReply() || reply.hasFetchReply(), timed && isSmallAnswer(reply), now);
         if (!ping) {
-            ended(peer.reads, reply, sent, now);
+            ended(peer, peer.reads, reply, sent, now);
         }
     }
 
@@ -205,15 +205,15 @@ public final class Peers {
         long sent = loop.nanos();
         peer.lookups.sent(1, sent);
         call(peer, request, timeoutNanos, reply -> {
-            ended(peer.lookups, reply, sent, loop.nanos());
+            ended(peer, peer.lookups, reply, sent, loop.nanos());
             onReply.accept(reply);
         });
     }
 
-    private void ended(Window window, Message reply, long sentNanos, long now) {
+    private void ended(Peer peer, Window window, Message reply, long sentNanos, long now) {
         if (isLost(reply)) {
             window.ended(1, sentNanos);
-            window.restart(now);
+            window.lost(peer, now);
         } else if (Window.isBusy(reply.getFailure())) {
             window.ended(1, sentNanos);
             window.refused(1, sentNanos, now);

@@ -158,8 +158,15 @@ public final class Window {
         pause(1, now - sentNanos, now);
     }
 
+    /** An attempt has had no reply. From a server that answers others, that speaks only of the attempt's range. */
+    public void lost(Peer receiver, long now) {
+        if (receiver.isDown(now)) {
+            restart(now);
+        }
+    }
+
     /** The receiver has been away, and will have a backlog or cold code when it is back. */
-    public void restart(long now) {
+    void restart(long now) {
         size = Math.min(size, 1);
         late(now);
     }
