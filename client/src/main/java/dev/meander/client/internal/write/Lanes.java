@@ -27,6 +27,7 @@ final class Lanes {
     /** So many writes can time out together and still end on time. */
     private static final int FLOOD_WRITES = 32_768;
 
+    private static final long REFUSING_NANOS = 500_000_000;
     private static final long SHED_NANOS = 100_000_000;
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
@@ -84,6 +85,7 @@ final class Lanes {
     private final long timeoutNanos;
     private final Map<Long, Lane> lanes = new LinkedHashMap<>();
     private final Set<Lane> waiting = new LinkedHashSet<>();
+    private long refusingUntilNanos = Long.MIN_VALUE;
 
     Lanes(Cluster cluster, WriteSender sender, Owner owner, long timeoutNanos) {
         this.timeoutNanos = timeoutNanos;
@@ -133,11 +135,16 @@ final class Lanes {
         waiting.addAll(served);
     }
 
+    /** A home refuses single writes only in an overload, so that need not be found out here. */
+    void refusedByHome(long now) {
+        refusingUntilNanos = now + REFUSING_NANOS;
+    }
+
     /** In an overload, refuses the single writes that have waited for room for more than a short time. */
     void shedOverload(long now) {
         List<Lane> full = waiting.stream().filter(lane -> lane.full).toList();
         if (cluster.overload.shedsWrites(
-                full.stream().mapToInt(lane -> lane.singles.size()).sum(), now)) {
+                full.stream().mapToInt(lane -> lane.singles.size()).sum(), now) || now < refusingUntilNanos) {
             for (Lane lane : full) {
                 while (!lane.singles.isEmpty() && now - lane.singles.first().waitingSinceNanos > SHED_NANOS) {
                     cluster.overload.shed(now);

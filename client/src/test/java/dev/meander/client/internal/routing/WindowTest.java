@@ -20,12 +20,13 @@ class WindowTest {
     }
 
     @Test
-    void aWindowThatIsNotUsedStaysSmall() {
+    void aWindowThatIsNotUsedDoesNotGrowAtAColdServer() {
         for (int i = 0; i < 1000; i++) {
+            window.beWary(now);
             window.sent(1, now);
             end(now, 1);
         }
-        assertThat(fill()).isLessThan(16);
+        assertThat(fill()).isEqualTo(4);
     }
 
     @Test
