@@ -9,10 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An operation whose requests must pass a {@link Window}, and which waits in the {@link Backlog} while they cannot. */
 public abstract class WaitingOperation extends Operation implements Backlog.Waiter {
-    private static final long NEVER = Long.MAX_VALUE;
-
     private Backlog.@Nullable Place place;
-    private long sinceNanos = NEVER;
 
     protected WaitingOperation(Scope scope) {
         super(scope);
@@ -22,7 +19,7 @@ public abstract class WaitingOperation extends Operation implements Backlog.Wait
     protected final void awaitRoom(Route route, List<Window> windows) {
         if (place == null || !place.isFor(route)) {
             stopWaiting();
-            sinceNanos = Math.min(sinceNanos, cluster.loop.nanos());
+            long sinceNanos = cluster.loop.nanos() + nanosLeft() - options.timeout().toNanos();
             place = cluster.backlog.join(route, windows, this, sinceNanos);
         } else {
             place.await(windows);

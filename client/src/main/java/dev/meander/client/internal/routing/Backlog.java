@@ -130,12 +130,12 @@ public final class Backlog {
         this.crowds = crowds;
     }
 
-    /** Waits for any of the windows. {@code sinceNanos} is when the read first had to wait. */
+    /** Waits for any of the windows. {@code sinceNanos} is when the read's timeout began. */
     public Place join(Route route, List<Window> windows, Waiter waiter, long sinceNanos) {
         Line line = lines.computeIfAbsent(route.range().getId(), id -> new Line(route));
         line.route = route;
         Place place = new Place(line, waiter, sinceNanos);
-        line.fresh.add(place);
+        (loop.nanos() - sinceNanos < OVERDUE_NANOS ? line.fresh : line.overdue).add(place);
         waiting++;
         place.await(windows);
         if (!ticking) {
