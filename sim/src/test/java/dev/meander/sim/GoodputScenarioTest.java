@@ -51,7 +51,8 @@ class GoodputScenarioTest {
         assertThat(answers).isPositive();
         assertThat(errors).isNotEmpty().allSatisfy(error -> {
             assertThat(error.code()).isEqualTo(ErrorCode.OVERLOADED);
-            assertThat(error.getMessage()).containsPattern("\\(writes_[a-z_]+\\)$|given more writes than they can save$");
+            assertThat(error.getMessage())
+                    .containsPattern("\\(writes_[a-z_]+\\)$|given more writes than they can save$");
         });
 
         offer(capacity / 2, 3);

@@ -19,7 +19,8 @@ public abstract class WaitingOperation extends Operation implements Backlog.Wait
     protected final void awaitRoom(Route route, List<Window> windows) {
         if (place == null || !place.isFor(route)) {
             stopWaiting();
-            long sinceNanos = cluster.loop.nanos() + nanosLeft() - options.timeout().toNanos();
+            long sinceNanos =
+                    cluster.loop.nanos() + nanosLeft() - options.timeout().toNanos();
             place = cluster.backlog.join(route, windows, this, sinceNanos);
         } else {
             place.await(windows);

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** One question to the leader of a key's range, which is most often a home. */
 public final class Locate extends WaitingOperation {
     private static final long WATCH_NANOS = 100_000_000;
-    private static final long MAX_WAIT_NANOS = 500_000_000;
     private static final long PING_POLL_NANOS = 500_000;
 
     private final Key key;
@@ -109,7 +108,7 @@ public final class Locate extends WaitingOperation {
         asked = null;
         if (route != null && peer != null && !peer.lookups.hasRoom(now)) {
             awaitRoom(route, List.of(peer.lookups));
-            wakeBy(now + Math.min(nanosLeft(), MAX_WAIT_NANOS));
+            wakeBy(now + nanosLeft());
             return;
         }
         stopWaiting();

@@ -144,7 +144,8 @@ final class Lanes {
     void shedOverload(long now) {
         List<Lane> full = waiting.stream().filter(lane -> lane.full).toList();
         if (cluster.overload.shedsWrites(
-                full.stream().mapToInt(lane -> lane.singles.size()).sum(), now) || now < refusingUntilNanos) {
+                        full.stream().mapToInt(lane -> lane.singles.size()).sum(), now)
+                || now < refusingUntilNanos) {
             for (Lane lane : full) {
                 while (!lane.singles.isEmpty() && now - lane.singles.first().waitingSinceNanos > SHED_NANOS) {
                     cluster.overload.shed(now);

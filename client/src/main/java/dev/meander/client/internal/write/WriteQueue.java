@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Writes in the order of their coming, from which those past their deadline can be taken. */
+/** Writes that wait for their turn, from which those past their deadline can be taken. */
 final class WriteQueue {
     private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>(4);
     /** No write's deadline is earlier. */
@@ -18,7 +18,17 @@ final class WriteQueue {
         return writes.size();
     }
 
+    /** A write in doubt goes first: its home may only have to look it up, and it can no longer be refused. */
     void add(PendingWrite pending) {
+        if (pending.inDoubt) {
+            writes.addFirst(pending);
+            dueNanos = Math.min(dueNanos, pending.deadlineNanos);
+        } else {
+            addLast(pending);
+        }
+    }
+
+    private void addLast(PendingWrite pending) {
         writes.add(pending);
         dueNanos = Math.min(dueNanos, pending.deadlineNanos);
     }
@@ -45,7 +55,7 @@ final class WriteQueue {
             if (which.test(pending)) {
                 to.accept(pending);
             } else {
-                add(pending);
+                addLast(pending);
             }
         }
     }
