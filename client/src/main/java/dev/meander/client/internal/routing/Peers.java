@@ -126,19 +126,20 @@ public final class Peers {
             Calls.FlatReplies onReply) {
         sentRead(peer, true, query == null, sent);
         int timeoutMs = query == null ? 0 : timeoutMs(peer, timeoutNanos);
-        return reads.call(peer.server.getAddress(), query, timeoutMs, grant, sent + timeoutNanos, new Calls.FlatReplies() {
-            @Override
-            public void accept(Message reply) {
-                endedRead(peer, sent, true, query == null, reply);
-                onReply.accept(reply);
-            }
+        return reads.call(
+                peer.server.getAddress(), query, timeoutMs, grant, sent + timeoutNanos, new Calls.FlatReplies() {
+                    @Override
+                    public void accept(Message reply) {
+                        endedRead(peer, sent, true, query == null, reply);
+                        onReply.accept(reply);
+                    }
 
-            @Override
-            public void acceptFlat(FlatReply reply) {
-                endedRead(peer, sent, reply);
-                onReply.acceptFlat(reply);
-            }
-        });
+                    @Override
+                    public void acceptFlat(FlatReply reply) {
+                        endedRead(peer, sent, reply);
+                        onReply.acceptFlat(reply);
+                    }
+                });
     }
 
     private void endedRead(Peer peer, long sent, FlatReply reply) {
