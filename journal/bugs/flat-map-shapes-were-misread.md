@@ -21,6 +21,9 @@ An edge of over 180 degrees has two honest meanings, and the ring has to say whi
 | Runs along both sides, or has an edge from -180 to 180 | Follows the map's line |
 | Runs along one side only | Is refused. A box from -180 to 100 is wide for GDAL, and narrow for a tool that writes 180 as -180. |
 
+An edge of just 180 degrees was missed at first. Its great circle crosses a pole, so a band with a vertex added at longitude 0 took in the whole globe, and one shape was inverted. Random shapes from GDAL
+showed it. Such an edge has no short way, so it follows the line in any ring that runs along a side of the map or a pole.
+
 **Options for following a parallel.**
 
 | | Error | Cost |

@@ -9,7 +9,8 @@ import java.util.List;
  *
  * <p>The map and the globe disagree about a <em>long</em> edge, one that spans over 180 degrees of longitude. The globe's
  * great circle goes the short way, over the antimeridian, and the map's line goes the long way. A ring that was cut or
- * clipped to the map means the line, and any other ring means the great circle.
+ * clipped to the map means the line, and any other ring means the great circle. The same goes for an edge of just 180
+ * degrees, whose great circle crosses a pole.
  */
 final class FlatMap {
     /** A micrometre. A vertex this near the map's border is on it. */
@@ -31,7 +32,7 @@ final class FlatMap {
         return linesToFollow(ring).stream().map(i -> edge(ring, i).pieces() - 1).sum();
     }
 
-    /** The ring, with vertices along each long edge that means the map's line. */
+    /** The ring, with vertices along each edge that means the map's line. */
     static List<Position> followed(List<Position> ring) {
         BitSet lines = linesToFollow(ring);
         List<Position> followed = new ArrayList<>();
@@ -76,29 +77,32 @@ final class FlatMap {
         return area;
     }
 
-    /** The long edges of a ring that was drawn for the map, each by the number of its first vertex. */
+    /** The edges that mean the map's line, each by the number of its first vertex. */
     private static BitSet linesToFollow(List<Position> ring) {
+        BitSet longEdges = new BitSet();
         BitSet lines = new BitSet();
         boolean west = false;
         boolean east = false;
+        boolean pole = false;
         boolean fullTurn = false;
         for (int i = 0; i < ring.size(); i++) {
             Edge edge = edge(ring, i);
-            lines.set(i, edge.isLong());
+            longEdges.set(i, edge.isLong());
+            lines.set(i, edge.isLong() || edge.isHalfTurn());
             west |= edge.runsAlong(-180);
             east |= edge.runsAlong(180);
+            pole |= edge.runsAlongPole();
             fullTurn |= Math.abs(edge.east()) == 360;
         }
         if (lines.isEmpty()
-                || !(west || east || fullTurn)
+                || !(west || east || fullTurn || (pole && longEdges.isEmpty()))
                 || lines.stream().limit(MAX_LONG_EDGES + 1).anyMatch(i -> meetsAnotherEdge(ring, i))) {
             return new BitSet();
         }
-        if (west != east && !fullTurn) {
-            Edge edge = edge(ring, lines.nextSetBit(0));
-            throw new IllegalArgumentException(
-                    "the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
-                            + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
+        if (west != east && !fullTurn && !longEdges.isEmpty()) {
+            Edge edge = edge(ring, longEdges.nextSetBit(0));
+            throw new IllegalArgumentException("the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
+                    + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
         }
         return lines;
     }
@@ -142,6 +146,14 @@ final class FlatMap {
 
         boolean isLong() {
             return Math.abs(east()) > 180 && Math.abs(east()) <= 360 && poleLat() == 0;
+        }
+
+        boolean isHalfTurn() {
+            return Math.abs(east()) == 180 && poleLat() == 0;
+        }
+
+        boolean runsAlongPole() {
+            return poleLat() != 0 && from.lat() == to.lat() && east() != 0;
         }
 
         boolean runsAlong(double meridian) {

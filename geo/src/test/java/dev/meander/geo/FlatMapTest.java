@@ -88,6 +88,30 @@ class FlatMapTest {
     }
 
     @Test
+    void anEdgeOverHalfTheMapFollowsItsParallelInARingAlongTheBorder() {
+        Polygon band = of(-180, -60, 0, -60, 180, -60, 180, 60, 0, 60, -180, 60);
+        Polygon tile = of(-180, 0, 0, 0, 0, 60, -180, 60);
+        Polygon slit = of(180, -90, 180, 90, -180, 90, -180, 80, 0, 80, 0, 60, -180, 60, -180, -90);
+        for (Polygon shape : List.of(band, tile, slit)) {
+            assertThat(shape.contains(59, -90)).isTrue();
+            assertThat(shape.contains(61, -90)).isFalse();
+        }
+        assertThat(tile.contains(30, 90)).isFalse();
+
+        Polygon halfCap = of(-90, 60, 90, 60, 90, 90, -90, 90);
+        assertThat(halfCap.contains(61, 0)).isTrue();
+        assertThat(halfCap.contains(59, 0)).isFalse();
+        assertThat(halfCap.contains(61, 180)).isFalse();
+    }
+
+    @Test
+    void anEdgeOverHalfTheMapCrossesThePoleInAnyOtherRing() {
+        Polygon triangle = of(-90, 80, 90, 80, 0, 60);
+        assertThat(triangle.contains(89, 0)).isTrue();
+        assertThat(triangle.contains(89, 180)).isFalse();
+    }
+
+    @Test
     void theWholeMapIsTheWholeGlobe() {
         Polygon world = of(-180, -90, 180, -90, 180, 90, -180, 90);
         SpanSet covering = new SpanSet(world.covering());
