@@ -101,8 +101,9 @@ final class FlatMap {
         }
         if (west != east && !fullTurn && !longEdges.isEmpty()) {
             Edge edge = edge(ring, longEdges.nextSetBit(0));
-            throw new IllegalArgumentException("the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
-                    + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
+            throw new IllegalArgumentException(
+                    "the edge from longitude " + edge.from.lon() + " to " + edge.to.lon()
+                            + " could go either way round the globe; add a vertex on the way that is meant, or cut it at the antimeridian");
         }
         return lines;
     }
