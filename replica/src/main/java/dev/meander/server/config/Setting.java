@@ -42,7 +42,7 @@ public enum Setting {
             2000,
             0,
             100_000,
-            "How often a busy server proposes the writes that it has gathered; more saves packets and syncs, and slows writes"),
+            "How long a busy server gathers writes, if they take three times as long to commit; a value above the default always holds, saves packets and syncs, and slows writes"),
     CHECKPOINT_MS("checkpoint.ms", 500, 10, 60_000, "Time between checkpoints"),
     THREADS(
             "threads",

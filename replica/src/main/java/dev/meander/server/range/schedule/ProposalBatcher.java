@@ -3,6 +3,7 @@ package dev.meander.server.range.schedule;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Median;
 import dev.meander.server.base.VersionClock;
+import dev.meander.server.config.Setting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -11,12 +12,10 @@ import java.util.concurrent.Executor;
  * Says when a server's leaders propose their writes. But for a crowd's, this is the only place where a write waits for others to join it:
  * messages leave as soon as the loop has no more work, and a sync starts as soon as the last one has ended.
  *
- * <p>While writes overlap, leaders propose only at multiples of a period on the version clock, which all servers share.
- * A range then logs one entry a period, and a server's entries, its peers' and their replies travel in a few large
- * batches with no further waiting. A lone writer never waits.
- *
- * <p>Where entries take many periods to complete, a longer period adds little to the wait, and saves the work that is
- * done for each entry, however small. It grows by doubling, so servers that differ on it still meet.
+ * <p>Where entries are quick, nobody waits. Where they are slow, as on a distant network or an overloaded server, a short wait adds little,
+ * and saves the packets and the work that each entry takes, however small. So while writes overlap and entries take several periods,
+ * leaders propose only at multiples of a period on the version clock, which all servers share. A range then logs one entry a period, and
+ * a server's entries, its peers' and their replies travel in a few large batches. The period grows by doubling, so servers that differ on it still meet.
  */
 public final class ProposalBatcher {
     private static final double FADE_NANOS = 32e6;
@@ -57,8 +56,9 @@ public final class ProposalBatcher {
         if (waiting.size() > 1) {
             return;
         }
-        if (overlaps > CROWDED_OVERLAPS && periodMicros > 0) {
-            long stretch = completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
+        long stretch = periodMicros == 0 ? 0 : completion.nanos() / (PERIODS_PER_ENTRY * 1000 * periodMicros);
+        // An operator who has asked for a longer period wants fewer packets at that price.
+        if (overlaps > CROWDED_OVERLAPS && (stretch > 0 || periodMicros > Setting.PACE_MICROS.byDefault)) {
             long period = periodMicros * Integer.highestOneBit(Math.clamp(stretch, 1, MAX_STRETCH));
             long waitMicros = period - Math.floorMod(clock.now(), period);
             loop.schedule(waitMicros * 1000, () -> round.execute(this::runWaiting));

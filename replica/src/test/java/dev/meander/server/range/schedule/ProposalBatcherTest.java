@@ -32,11 +32,18 @@ class ProposalBatcherTest {
     }
 
     @Test
-    void aCrowdProposesOnTheSharedClockAndWaitsOnePeriodAtMost() {
-        clock.observe(clock.now() + 777);
-        write(1000, 110, 1000);
+    void aCrowdWhoseEntriesAreQuickDoesNotWait() {
+        write(1000, 110, 4000);
 
-        assertThat(moments.subList(20, 1000)).allMatch(micros -> micros % 2000 == 0);
+        assertThat(waits).hasSize(1000).containsOnly(0L);
+    }
+
+    @Test
+    void aCrowdWhoseEntriesAreSlowProposesOnTheSharedClockAndWaitsOnePeriodAtMost() {
+        clock.observe(clock.now() + 777);
+        write(1000, 110, 8000);
+
+        assertThat(moments.subList(200, 1000)).allMatch(micros -> micros % 2000 == 0);
         assertThat(waits).hasSize(1000).allMatch(micros -> micros <= 2000);
     }
 
@@ -50,7 +57,7 @@ class ProposalBatcherTest {
 
     @Test
     void theWriterWhoOutlastsACrowdStopsWaiting() {
-        write(1000, 110, 1000);
+        write(1000, 110, 8000);
         write(100, 3000, 100);
 
         assertThat(waits.subList(1060, 1100)).containsOnly(0L);
@@ -59,7 +66,7 @@ class ProposalBatcherTest {
     @Test
     void aPeriodOfZeroTurnsItOff() {
         batcher = new ProposalBatcher(host, clock, 0, host);
-        write(1000, 110, 1000);
+        write(1000, 110, 8000);
 
         assertThat(waits).hasSize(1000).containsOnly(0L);
     }
