@@ -12,7 +12,7 @@ import java.util.List;
  * @param timeout how long one call, or one page of a stream, may take
  * @param maxReads searches and gets in progress, past which more fail as overloaded
  * @param maxWrites writes in progress or waiting, past which more fail as overloaded
- * @param pageBytes about how much one page of a large answer holds; the first may hold four times as much
+ * @param pageBytes about how much one page of a large answer holds; the first may hold four times as much, or eight without values
  * @param maxAnswerBytes memory for the answers being gathered, all together; streams and counts need none
  * @param hedging whether a slow search also asks another replica
  * @param threads the most threads that a {@link MeanderClient} starts, as its load grows

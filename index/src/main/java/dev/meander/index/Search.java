@@ -30,7 +30,7 @@ public record Search(
                 request.getLimit(),
                 !request.getWithoutValues(),
                 !request.getWithoutAttributes(),
-                pageBytes(request.getPageBytes()),
+                pageBytes(request),
                 request.getWhere(),
                 request.getAfter(),
                 request.getReadUpToList());
@@ -40,9 +40,9 @@ public record Search(
         return layers.size() > 1 ? new LinkedHashSet<>(layers) : layers;
     }
 
-    private static int pageBytes(int asked) {
-        return asked == 0
-                ? Searcher.DEFAULT_PAGE_BYTES
-                : (int) Math.min(Integer.toUnsignedLong(asked), Searcher.MAX_PAGE_BYTES);
+    private static int pageBytes(QueryRequest request) {
+        long asked = Integer.toUnsignedLong(request.getPageBytes());
+        int most = (request.getWithoutValues() ? 2 : 1) * Searcher.MAX_PAGE_BYTES;
+        return asked == 0 ? Searcher.DEFAULT_PAGE_BYTES : (int) Math.min(asked, most);
     }
 }

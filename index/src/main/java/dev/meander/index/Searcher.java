@@ -13,11 +13,13 @@ import java.nio.ByteBuffer;
 public final class Searcher {
     public static final int MAX_LIMIT = 10_000;
     public static final int DEFAULT_PAGE_BYTES = 256 << 10;
+
+    /** Twice this without values. */
     public static final int MAX_PAGE_BYTES = 1 << 20;
     /** A nearest search cannot stop halfway, so past this size it leaves out values and attributes. */
     public static final int MAX_NEAREST_BYTES = 8 << 20;
 
-    private static final int KEPT_BYTES = 2 << 20;
+    private static final int KEPT_BYTES = 3 << 20;
 
     /** A thread that has made fewer would not repay the {@link VectorWarmUp}. */
     private static final int BUSY_SEARCHES = 10_000;

@@ -30,11 +30,11 @@ final class QueryRules {
 
     /** A server that is behind refuses what outgrows a page, and should find that out cheaply. */
     static QueryRequest affordable(QueryRequest request, ReadQueue queue, long nowNanos) {
-        return request.getLimit() > 0
-                        || request.getPageBytes() <= Searcher.DEFAULT_PAGE_BYTES
-                        || queue.hasRoomForLargeAnswer(nowNanos)
+        // Rows without values are cheap to find, so they may fill two.
+        int most = (request.getWithoutValues() ? 2 : 1) * Searcher.DEFAULT_PAGE_BYTES;
+        return request.getLimit() > 0 || request.getPageBytes() <= most || queue.hasRoomForLargeAnswer(nowNanos)
                 ? request
-                : request.toBuilder().setPageBytes(Searcher.DEFAULT_PAGE_BYTES).build();
+                : request.toBuilder().setPageBytes(most).build();
     }
 
     /** @throws IllegalArgumentException naming the rule that it breaks */

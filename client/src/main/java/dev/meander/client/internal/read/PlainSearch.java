@@ -120,7 +120,7 @@ final class PlainSearch implements Calls.FlatReplies {
     private boolean send(List<Piece> pieces) {
         QueryRequest request = search.request(search.area)
                 .setLimit(search.limit)
-                .setPageBytes(Query.soleReplyBytes(scope.options))
+                .setPageBytes(Query.soleReplyBytes(search, scope.options))
                 .setWindowMicros(FlatRequest.SOLE_WINDOW)
                 .build();
         boolean witnessed = FlatRequest.isPlain(request) && round.prepare(route, peer, trace.witnesses);

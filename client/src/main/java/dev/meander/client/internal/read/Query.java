@@ -90,8 +90,9 @@ class Query extends GroundRead<Piece> {
                 .pieces();
     }
 
-    static int soleReplyBytes(ClientOptions options) {
-        return IntMath.saturatedMultiply(options.pageBytes(), PAGES_IN_SOLE_REPLY);
+    /** A second page costs most for rows without values, since there are many and each name must then be remembered. */
+    static int soleReplyBytes(SearchSpec search, ClientOptions options) {
+        return IntMath.saturatedMultiply(options.pageBytes(), (search.values ? 1 : 2) * PAGES_IN_SOLE_REPLY);
     }
 
     private void onceCaughtUp(Runnable next) {
@@ -207,7 +208,7 @@ class Query extends GroundRead<Piece> {
                 .setLaterPage(paging);
         ground.begun().forEach(request::addReadUpTo);
         if (sole) {
-            request.setPageBytes(soleReplyBytes(options));
+            request.setPageBytes(soleReplyBytes(search, options));
         }
         SpanSet spans = new SpanSet();
         for (Piece piece : pieces) {
