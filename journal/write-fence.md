@@ -55,6 +55,15 @@ A caller that still waits can now be refused, if another has passed it by over 0
 | 256 | 1 | add | 1,041 | 0 |
 | 256 | 1,000 | put | 33,651 | 12 |
 
+That looked small, but a model testing as a user, on a machine with seven times more work than cores, had 30 of 41 patches of one item refused, and 333 of 656 across two kills. 0.6.0 refused none. There were two causes, neither of them a late write:
+
+| Cause | Change | Refused in that test, without a fault |
+|---|---|---|
+| Each thread of a gateway had a line of its own for an item, and the shorter passed the longer | All writes of an item go to one thread | Still 15 of 32 patches, and 196 of 400 commands of two pipelines. Across kills, 0 of 281 patches. |
+| Requests that had waited in their sockets together each seemed to begin when the gateway came to it, after the others' fences | A write began when the kernel last got data for its socket | 0 of 70 patches, 4 of 400 commands, and 160 of 20,000 writes of two overlapping batches |
+
+These are single runs. A last one across kills, at twelve times more work than cores, still had up to 22 of 972 patches refused by the fence, and 768 as overloaded.
+
 Each row that a gateway has written holds one more receipt, of 25 bytes, for 30 s. Each thread of a gateway wakes every 10 ms.
 
 In return a pause refuses only the writes that would do harm, and closes no connection. `HangUp`, `StaleInput`, `AcceptQueue`, `Pauses` and `TransitLimits` are gone, though what replaces them is longer.

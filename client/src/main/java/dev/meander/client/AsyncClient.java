@@ -98,11 +98,21 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     /**
-     * Another client, whose methods may be called only on its own loop. The limits of the options hold for the two
-     * together. The order of writes holds only within each.
+     * Another client, on a loop of its own. The limits of the options hold for the two together. The order of writes holds only within
+     * each.
      */
     public AsyncClient sibling(Loop loop, Network network) {
-        return on(loop, network, options, () -> true, loops.first().usage);
+        return on(loop, network, options, loop::inLoop, loops.first().usage);
+    }
+
+    /**
+     * For a gateway: this client, with all writes of one item made by the same one of these siblings, on whose thread they end. If each
+     * had its own line for an item, they would overtake each other.
+     */
+    public AsyncClient sharingWritesWith(List<AsyncClient> siblings) {
+        List<ClientLoop> writers =
+                siblings.stream().map(each -> each.loops.first()).toList();
+        return new AsyncClient(options, new ClientLoops(loops.first(), writers), source, grant);
     }
 
     /** For a gateway: this client, with its writes and drops made for that request. One that is overtaken fails as {@code UNAVAILABLE}. */
@@ -139,7 +149,7 @@ public final class AsyncClient implements AutoCloseable {
     /** Fails unless the write was saved. */
     public CompletableFuture<Outcome> write(Write write) {
         CompletableFuture<Outcome> future = new CompletableFuture<>();
-        loops.number(loops.writerOf(write.spec.name))
+        loops.writer(loops.writerOf(write.spec.name))
                 .submit(List.of(write.spec), new SingleWrite(future, source), future::completeExceptionally);
         return future;
     }

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,9 +127,12 @@ public final class Gateway implements AutoCloseable {
         if (renewal != null) {
             renewal.close();
         }
+        // All first, since a write may end on one lane and be answered on another.
+        lanes.forEach(lane ->
+                CompletableFuture.runAsync(lane.client::close, lane.runtime).join());
         for (Lane lane : lanes) {
-            CompletableFuture.runAsync(lane.client::close, lane.runtime)
-                    .thenRunAsync(() -> List.copyOf(lane.worker.connections()).forEach(Connection::reset), lane.runtime)
+            CompletableFuture.runAsync(
+                            () -> List.copyOf(lane.worker.connections()).forEach(Connection::reset), lane.runtime)
                     .join();
             lane.runtime.close();
         }
@@ -156,10 +160,16 @@ public final class Gateway implements AutoCloseable {
 
     private void startLanes() {
         Metrics metrics = new Metrics(limits, config.slowCalls());
+        List<NettyRuntime> runtimes = IntStream.range(0, config.threads())
+                .mapToObj(i -> startLoop("gateway-" + i))
+                .toList();
+        List<AsyncClient> clients = runtimes.stream()
+                .map(runtime -> CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
+                        .join())
+                .toList();
         for (int i = 0; i < config.threads(); i++) {
-            NettyRuntime runtime = startLoop("gateway-" + i);
-            AsyncClient client = CompletableFuture.supplyAsync(() -> watcher.sibling(runtime, runtime), runtime)
-                    .join();
+            NettyRuntime runtime = runtimes.get(i);
+            AsyncClient client = clients.get(i).sharingWritesWith(clients);
             Backend backend = new Backend(runtime, client, watcher, config.security(), grants);
             Worker worker = CompletableFuture.supplyAsync(() -> new Worker(runtime, backend, limits, metrics), runtime)
                     .join();

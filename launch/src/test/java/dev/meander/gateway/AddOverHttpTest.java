@@ -2,7 +2,9 @@ package dev.meander.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,24 @@ class AddOverHttpTest {
         assertThat(item.get("version")).isEqualTo(http.get(path).ok().get("version"));
         assertThat(item.get("value").asString()).isEqualTo("v");
         assertThat(item.get("ttl_s").asDouble()).isPositive();
+    }
+
+    /** Connections go to the gateway's two threads in turn. Those of one keep a long line, which the other's must not pass. */
+    @Test
+    void writesOfOneItemThroughOneGatewayDoNotOvertakeEachOther(Rig rig) throws Exception {
+        String path = Http.item("lines", "a");
+        http.send("PUT", path, "{'lat':1,'lon':2}").ok();
+        String patch = "{'op':'patch','layer':'lines','id':'a','fields':{'n':1}}";
+        String batch = "{'writes':[" + String.join(",", Collections.nCopies(300, patch)) + "]}";
+        try (Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20)) {
+            var line = CompletableFuture.supplyAsync(() -> new Http(gateway).send("POST", "/v1/batch", batch));
+            Rig.await("the line has formed", () -> http.get(path).ok().has("fields"));
+            while (!line.isDone()) {
+                Http.raw(gateway.respAddress().getPort(), "GEOADD lines 3 4 a\r\n");
+            }
+
+            assertThat(line.join().ok().get("failed").asInt()).isZero();
+        }
     }
 
     @Test

@@ -83,6 +83,25 @@ class PausedGatewayTest {
                         item -> assertThat(rig.client.get(item.layer(), "a")).contains(item));
     }
 
+    /** The gateway reads them long after their fences, but the kernel knows that they came together. */
+    @Test
+    void writesOfOneItemThatWaitedTogetherAreAllMade() throws Exception {
+        rig.client.put("together", "a", 1, 1, new byte[0]);
+        List<Socket> callers = List.of(greeted(respPort), greeted(respPort), greeted(respPort));
+        Thread.sleep(PAUSE_MILLIS);
+        String pipeline = "GEOPOS together a\r\nGEOADD together 2 2 a\r\n".repeat(150) + "QUIT\r\n";
+        for (Socket caller : callers) {
+            send(caller, pipeline);
+        }
+        whilePaused(() -> {});
+
+        for (Socket caller : callers) {
+            try (caller) {
+                assertThat(reader(caller).lines()).isNotEmpty().noneMatch(reply -> reply.startsWith("-"));
+            }
+        }
+    }
+
     @Test
     void readsThatWaitedAreAnsweredAndQuietConnectionsGoOn() throws Exception {
         try (Socket idleHttp = greeted(httpPort);

@@ -23,7 +23,7 @@ final class Outranking {
     static CompletableFuture<Void> above(long stamp, String layer, ClientLoops loops) {
         return CompletableFuture.allOf(IntStream.range(0, loops.writers())
                 .mapToObj(number ->
-                        doubts(stamp, layer, loops.number(number)).thenCompose(names -> outrank(names, loops)))
+                        doubts(stamp, layer, loops.writer(number)).thenCompose(names -> outrank(names, loops)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -107,7 +107,7 @@ public final class SplitBatch {
         for (int writer = 0; writer < parts.length; writer++) {
             Part part = parts[writer];
             if (part != null) {
-                loops.number(writer).submit(part.writes, part, latestNanos, part::failed);
+                loops.writer(writer).submit(part.writes, part, latestNanos, part::failed);
             }
         }
         return batch.future;

@@ -76,7 +76,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     protected Connection(Worker worker, Channel channel) {
         this.worker = worker;
         this.channel = channel;
-        this.age = new InputAge(worker.polls());
+        this.age = new InputAge(worker.polls(), channel);
         this.valve = new Valve(pace, age, this::received, this::hold, resetOnFailure);
         this.number = worker.loop().random().nextLong(1, Long.MAX_VALUE);
     }
@@ -193,8 +193,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     public final RequestSource request() {
         Polls polls = worker.polls();
         InputAge.Sent sent = valve.sipSent();
-        return new Request(
-                number, Math.max(sent.afterNanos(), polls.horizon()), sent.beforeNanos(), polls.now(), age, polls);
+        return new Request(number, Math.max(sent.afterNanos(), polls.horizon()), sent.beforeNanos(), age, polls);
     }
 
     /** Answers what has been read, then closes. */

@@ -29,6 +29,7 @@ import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.ControlRequest;
 import dev.meander.wire.StatusRequest;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -260,7 +261,19 @@ public final class GuardedClient {
 
     private <T> CompletableFuture<T> withinLimit(int writes, Supplier<CompletableFuture<T>> call) {
         MeanderException refusal = writeLimit.apply(writes);
-        return refusal == null ? call.get() : CompletableFuture.failedFuture(refusal);
+        return refusal == null ? onOwnLoop(call.get()) : CompletableFuture.failedFuture(refusal);
+    }
+
+    /** A write ends on the thread that has its item. */
+    private <T> CompletableFuture<T> onOwnLoop(CompletableFuture<T> write) {
+        EventLoop loop = channel.eventLoop();
+        return write.whenCompleteAsync((_, _) -> {}, task -> {
+            if (loop.inEventLoop()) {
+                task.run();
+            } else {
+                loop.execute(task);
+            }
+        });
     }
 
     private static <T> CompletableFuture<T> unless(@Nullable String reason, Supplier<CompletableFuture<T>> call) {

@@ -1,8 +1,10 @@
 package dev.meander.gateway.common;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 
@@ -26,10 +28,14 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     /** What a read that empties the socket counts for, since a busy connection is never quiet. */
     private static final long READ_NANOS = 5_000_000;
 
+    /** The longest that Linux is built with. */
+    private static final long KERNEL_TICK_MILLIS = 10;
+
     /** Between these times. */
     record Sent(long afterNanos, long beforeNanos) {}
 
     private final Polls polls;
+    private final Channel channel;
     private long emptyNanos;
     private long bytesSinceEmpty;
     private long settledNanos;
@@ -38,12 +44,15 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     private long quietNanos;
 
     private long openNanos;
-    private boolean ended;
+
+    /** The thread that makes a write asks too. The times that it reads no longer change then. */
+    private volatile boolean ended;
 
     /** Since then calls have been in progress and nothing has been answered, or the greatest value. */
     private long unansweredNanos = Long.MAX_VALUE;
 
-    InputAge(Polls polls) {
+    InputAge(Polls polls, Channel channel) {
+        this.channel = channel;
         this.polls = polls;
     }
 
@@ -69,7 +78,14 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
 
     /** Of the input that has just been read, while it is passed on. */
     Sent sent() {
-        return new Sent(emptyNanos, polls.now());
+        long now = polls.now();
+        if (now - emptyNanos > BACKLOG_NANOS && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            // Or requests that have waited in their sockets together would each seem to be later than the others'
+            // fences.
+            long agoMillis = Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS);
+            return new Sent(emptyNanos, polls.now() - agoMillis * 1_000_000);
+        }
+        return new Sent(emptyNanos, now);
     }
 
     void setReading(boolean reading) {
@@ -95,9 +111,9 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
         unansweredNanos = ended ? unansweredNanos : Long.MAX_VALUE;
     }
 
-    /** Whether the caller has closed, after it was seen to wait so long for the request read at that time, or for any reply. */
-    boolean hasEndedAfterWait(long readNanos, long waitNanos) {
-        return ended && openNanos - waitNanos >= Math.min(readNanos, unansweredNanos);
+    /** Whether the caller has closed, after it was seen to wait so long for the request sent by that time, or for any reply. */
+    boolean hasEndedAfterWait(long sentNanos, long waitNanos) {
+        return ended && openNanos - waitNanos >= Math.min(sentNanos, unansweredNanos);
     }
 
     private void noteQuiet() {

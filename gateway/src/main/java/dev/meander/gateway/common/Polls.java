@@ -23,12 +23,17 @@ public final class Polls {
     private final ArrayDeque<Long> ticks = new ArrayDeque<>();
 
     private long horizon;
+
+    /** Other threads ask for pauses. It is written last. */
+    private volatile long latest;
+
     private long resumed;
 
     /** From the loop. */
     public Polls(Loop loop) {
         this.loop = loop;
-        Arrays.fill(beats, loop.nanos());
+        latest = loop.nanos();
+        Arrays.fill(beats, latest);
         beat();
     }
 
@@ -37,6 +42,7 @@ public final class Polls {
         resumed = now - latest() >= PAUSE_NANOS ? now : resumed;
         System.arraycopy(beats, 1, beats, 0, beats.length - 1);
         beats[beats.length - 1] = now;
+        latest = now;
         // After a long turn, catch up in the next few.
         loop.schedule(now - polled() > beats.length * BEAT_NANOS ? 1 : BEAT_NANOS, this::beat);
     }
@@ -60,7 +66,7 @@ public final class Polls {
 
     /** A time before the task that now runs began, however long the loop has stood still in it. */
     long latest() {
-        return beats[beats.length - 1];
+        return latest;
     }
 
     /**
@@ -72,6 +78,6 @@ public final class Polls {
     }
 
     boolean hasPausedSince(long nanos) {
-        return resumed > nanos || loop.nanos() - latest() >= PAUSE_NANOS;
+        return loop.nanos() - latest >= PAUSE_NANOS || resumed > nanos;
     }
 }

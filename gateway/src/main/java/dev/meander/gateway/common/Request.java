@@ -3,7 +3,7 @@ package dev.meander.gateway.common;
 import dev.meander.client.RequestSource;
 
 /** One HTTP request or Redis command, as the writes that are made for it know it. */
-record Request(long connection, long sentAfterNanos, long readNanos, long beganNanos, InputAge input, Polls polls)
+record Request(long connection, long sentAfterNanos, long beganNanos, InputAge input, Polls polls)
         implements RequestSource {
     /** No caller gives a request up sooner. Writes of different connections that begin within this time count as concurrent. */
     private static final long PATIENCE_NANOS = 100_000_000;
@@ -16,6 +16,6 @@ record Request(long connection, long sentAfterNanos, long readNanos, long beganN
     /** One that closes its side without a wait, as {@code nc -N} does, still wants its replies. */
     @Override
     public boolean isAbandoned(boolean fenced) {
-        return input.hasEndedAfterWait(readNanos, PATIENCE_NANOS) || (!fenced && polls.hasPausedSince(sentAfterNanos));
+        return input.hasEndedAfterWait(beganNanos, PATIENCE_NANOS) || (!fenced && polls.hasPausedSince(sentAfterNanos));
     }
 }

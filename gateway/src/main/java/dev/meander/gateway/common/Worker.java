@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One event loop's part of the gateway. A connection, the client that serves it and that client's own sockets share
- * the loop, so a request never changes thread.
+ * the loop, so a read never changes thread. A write goes to the loop that has its item, and comes back.
  *
  * @param scratch never held across a wait
  * @param commandWeight of the Redis commands running on all its connections
