@@ -24,4 +24,14 @@ Once the range is congested, a write is refused unless it has twice as long left
 Single writes have no window, so the first seconds of an overload still keep them waiting for up to 6 s. `AdmissionTest.anOverloadThatBeginsWithAStallHasWritesWaitTwoSecondsAtMost` is expected to fail.
 That shows in `GoodputScenarioTest` too, by chance: with six servers and seeds 1 to 8, one had a p99 of 5 s before this change. A few more bytes in each reply gave seed 1 one of 3 s.
 
+**Again, for 0.7.0.** The storm's test held for its own seed only. The window looked only back, at the slowest write of late, and so logged two seconds of work just before those writes' deadlines. It now also divides what it holds by the ground's pace, and allows for one gap between the ground's bursts.
+
+| Seeds 1 to 6 | Seeds with writes in doubt | The most in one |
+|---|---|---|
+| Before, with the client of the time | 6 | 1,358 |
+| The pace, with that client | 2 | 156 |
+| The pace and the gap, with the client's new window | 3 | 224 |
+
+So it is better, and not cured. In one seed that we traced, about a quarter seemed to be attempts that the client had sent at its very deadline, and half had been logged with under a second left.
+
 **Test.** `StormScenarioTest`, whose count of writes in doubt was an expected failure, and `WindowTest`.

@@ -1,5 +1,7 @@
 package dev.meander.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.protocol.Allowance;
 import dev.meander.protocol.GrantMeter;
 import dev.meander.wire.AccessGrant;
@@ -31,7 +33,7 @@ final class GrantLedger {
         }
         return reports.stream()
                 .filter(report -> byName.containsKey(report.getName()))
-                .map(report -> settle(byName.get(report.getName()), process, report, nowNanos))
+                .map(report -> settle(requireNonNull(byName.get(report.getName())), process, report, nowNanos))
                 .toList();
     }
 

@@ -64,8 +64,8 @@ class GrantLedgerTest {
         offer(1, _ -> 1);
 
         assertThat(offer(3, _ -> 1)).isZero();
-        assertThat(requireNonNull(processes.getLast().meterOf("fleet"))
-                        .admitWrites(1, millis * MS)
+        assertThat(requireNonNull(requireNonNull(processes.getLast().meterOf("fleet"))
+                                .admitWrites(1, millis * MS))
                         .getRetryAfterMs())
                 .isBetween(500, 1500);
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Window {
     private static final long CONGESTED_NANOS = 4_000_000_000L;
 
+    private static final int FEW_OF_LEAST = 16;
+
     private static final Failure NO_TIME = Wire.failure(
             Failure.Code.NOT_SENT, Wire.GROUND_SILENT, "the ground that the write needs is behind with earlier ones");
 
@@ -84,7 +86,7 @@ public final class Window {
         turn.sinceNanos = now;
         if (isTooLate(turn, now)) {
             turn.verdict.accept(overloaded.get());
-        } else if (waiting.isEmpty() && hasRoom(now)) {
+        } else if (waiting.isEmpty() && hasRoom(turn, now)) {
             grant(turn, now);
         } else {
             waiting.add(turn);
@@ -114,7 +116,7 @@ public final class Window {
                 waiting.remove().verdict.accept(NO_TIME);
             } else if (isTooLate(turn, now)) {
                 waiting.remove().verdict.accept(overloaded.get());
-            } else if (hasRoom(now)) {
+            } else if (hasRoom(turn, now)) {
                 grant(waiting.remove(), now);
             } else {
                 return;
@@ -122,12 +124,22 @@ public final class Window {
         }
     }
 
-    private boolean hasRoom(long now) {
-        return held < least || held < least + earned(now);
+    private boolean hasRoom(Turn turn, long now) {
+        return (held < least || held < least + earned(now)) && (now >= congestedUntilNanos || wouldFinish(turn, now));
+    }
+
+    /** Whether those ahead of it take half of its time at most, at the ground's latest pace. A few may always try that pace. */
+    private boolean wouldFinish(Turn turn, long now) {
+        return held <= least / FEW_OF_LEAST || 2.0 * held * memoryNanos < earned * (double) timeLeft(turn, now);
     }
 
     private boolean isTooLate(Turn turn, long now) {
-        return now < congestedUntilNanos && now + 2 * slowestNanos(now) >= turn.deadlineNanos;
+        return now < congestedUntilNanos && 2 * slowestNanos(now) >= timeLeft(turn, now);
+    }
+
+    /** A ground that is behind answers in bursts, so one gap between those does not count. */
+    private static long timeLeft(Turn turn, long now) {
+        return turn.deadlineNanos - Admission.STANDSTILL_NANOS - now;
     }
 
     private void grant(Turn turn, long now) {

@@ -63,6 +63,16 @@ class WindowTest {
     }
 
     @Test
+    void groundThatAnswersInBurstsIsGivenNothingThatItWouldFinishLate() {
+        offer(1000);
+        while (now < 3200 * MS) {
+            finish(Math.min(logged.size(), 8), 800);
+        }
+
+        assertThat(logged).isEmpty();
+    }
+
+    @Test
     void aTurnThatHasEndedGetsNoVerdictAndHoldsNoRoom() {
         offer(LEAST);
         Window.Turn turn = new Window.Turn(Long.MAX_VALUE, _ -> refusals.add(Code.UNKNOWN));
