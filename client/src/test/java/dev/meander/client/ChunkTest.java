@@ -30,7 +30,7 @@ class ChunkTest {
             QueryReply.Builder reply = QueryReply.newBuilder();
             FakeStore.addRows(reply, items, true);
             List<Chunk> chunks = Chunk.of((seed % 2 == 0 ? reply : Version4Rows.toPacks(reply)).build());
-            BitSet leftOut = BitSet.valueOf(new long[] {random.nextLong() & random.nextLong()})
+            BitSet leftOut = BitSet.valueOf(new long[] {random.nextLong() >>> random.nextInt(Long.SIZE)})
                     .get(0, items.size());
             List<Chunk> pieces = new ArrayList<>();
             List<Chunk> rest = new ArrayList<>();

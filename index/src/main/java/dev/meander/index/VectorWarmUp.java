@@ -25,6 +25,7 @@ final class VectorWarmUp {
     private static volatile boolean done;
 
     /** A block's points, and some scores. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Sample(byte[] points, int rows, Kernels.Plane plane, int[] scores, int count, int rank) {
         /** Of every shape that a search can bring, since a branch that was never taken would undo the compiler's work. */
         static Sample of(Random random) {
