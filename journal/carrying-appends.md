@@ -62,8 +62,6 @@ These are a write's medians in ms, for five rounds. The machine's other load ros
 
 The servers took 230 to 250 µs a write in the first five rows, and 155 to 185 without helpers. The loops were nine tenths busy in all.
 
-MIX
-
 Words that wait and batches at the homes may each be worth something, but these runs do not prove it. They also change the timing of every simulated run, and four tests that hold for one seed then fail. So they are not in the product yet.
 Polling looks best, but a loop that polls counts as busy, and takes its core from searches where cores are few. It needs a rule for when to poll.
 

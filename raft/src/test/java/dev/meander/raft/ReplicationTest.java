@@ -224,6 +224,25 @@ class ReplicationTest {
     }
 
     @Test
+    void noOfferCommitsAnEntryOfAnEarlierTerm() {
+        Group group = Group.led(3, Group.voters(1, 2, 3));
+        group.isolate(1);
+        long index = group.write(1);
+        group.drop = message -> message.getType() == RaftMessage.Type.VOTE_REPLY || message.getTo() == 3;
+        group.raft(1).stepDown();
+        group.raft(1).campaign();
+        group.settle();
+        group.replica(1).diskStalled = true;
+        group.raft(1).step(Message.of(group.dropped.getLast()));
+        group.raft(1).setOffers(Offers.AFTER_ENTRIES);
+
+        group.settle();
+
+        assertThat(group.raft(1).match(2)).isGreaterThan(index);
+        assertThat(group.raft(2).commit()).isLessThan(index);
+    }
+
+    @Test
     void aFollowerWithASlowDiskIsToldOfACommitAtOnceDespiteAnOffer() {
         Group group = Group.led(3, Group.voters(1, 2, 3));
         group.raft(1).setOffers(Offers.AFTER_ENTRIES);
