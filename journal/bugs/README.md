@@ -304,6 +304,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [`recover` could take a new item for one that was deleted](mending-raises-a-homes-mark.md)
 - [Under a locale that is not installed, two ids became one](missing-locale-merges-ids.md)
 - [One batch of moving patches ran all servers out of memory, and again after each restart](moving-patches-exhaust-the-heap.md)
+- [Moves multiplied the history's record of a drop](moves-multiplied-the-record-of-a-drop.md)
 - [An import held a list inside another list's element in memory](nested-lists-are-held-whole.md)
 - [A `NaN` inside an object was saved as the text "NaN"](nested-nan-saved-as-text.md)
 - [New folders were not synced into their parents](new-folders-not-synced.md)

@@ -8,9 +8,12 @@ import dev.meander.server.range.history.Block;
 import dev.meander.server.range.history.HistoryLog;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Gathers the records of one reply, a few blocks at a time. It ends the reply at an earlier time if they are too many. */
 final class HistoryScan {
@@ -34,6 +37,7 @@ final class HistoryScan {
     private final Runnable lost;
     private final ArrayDeque<Block> blocks;
     private final int pageBytes;
+    private final Set<ByteBuffer> spanRecords = new HashSet<>();
     private final List<HistoryRecord> records = new ArrayList<>();
     private int recordBytes;
     private long readBytes;
@@ -131,7 +135,7 @@ final class HistoryScan {
         List<HistoryRecord> wanted = new ArrayList<>();
         for (int at = 0; at < block.length(); ) {
             HistoryRecord record = new HistoryRecord(bytes, at);
-            if (record.time() <= through && filter.wants(record)) {
+            if (record.time() <= through && filter.wants(record) && !isRepeat(record)) {
                 wanted.add(new HistoryRecord(bytes, at));
             }
             at += record.length();
@@ -143,6 +147,15 @@ final class HistoryScan {
         if (!wanted.isEmpty() && (recordBytes > pageBytes || records.size() > request.getLimit())) {
             keepEarliest();
         }
+    }
+
+    /**
+     * A record about a span is copied along with each part of that span, so a history can have it several times. If all of those were
+     * passed on, every move would multiply them.
+     */
+    private boolean isRepeat(HistoryRecord record) {
+        return (record.kind() == HistoryRecord.Kind.DROP || record.kind() == HistoryRecord.Kind.BREAK)
+                && !spanRecords.add(ByteBuffer.wrap(pack(List.of(record))));
     }
 
     /** Records of one time stay together. */
