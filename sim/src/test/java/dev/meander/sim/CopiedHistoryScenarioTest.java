@@ -36,7 +36,8 @@ class CopiedHistoryScenarioTest {
             }
         }
 
-        // Three replicas go in each move, and the planner may undo it. Each may copy the drop, and the start of the history.
+        // Three replicas go in each move, and the planner may undo it. Each may copy the drop, and the start of the
+        // history.
         assertThat(historyBytes(stage) - before).isBetween(1L, ROUNDS * PARTS * 3L * 2 * 2 * RECORD_BYTES);
     }
 
