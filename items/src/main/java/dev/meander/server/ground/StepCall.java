@@ -20,8 +20,14 @@ public record StepCall(StepRequest request, List<ChangeRecord> steps, Consumer<M
     }
 
     /** Gives each call the results of its own steps, and all other fields. {@code finish} may add to its reply. */
-    public static void answer(List<StepCall> calls, StepReply all, BiConsumer<StepCall, StepReply.Builder> finish) {
-        StepReply common = all.toBuilder().clearResults().clearForwards().build();
+    public static void answer(
+            List<StepCall> calls, StepReply.Builder all, BiConsumer<StepCall, StepReply.Builder> finish) {
+        if (calls.size() == 1) {
+            finish.accept(calls.getFirst(), all);
+            calls.getFirst().reply.accept(Message.newBuilder().setStepReply(all));
+            return;
+        }
+        StepReply common = all.clone().clearResults().clearForwards().build();
         int next = 0;
         int forwards = 0;
         for (StepCall call : calls) {

@@ -211,7 +211,7 @@ public final class StepService {
         all.setAllWritable(allWritableNanos != 0)
                 .setNotesFull(replicas.postRestartRetention.chargedBytes(replica.changingState()) > mostNoteBytes);
         all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
-        StepCall.answer(calls, all.build(), (call, reply) -> addHints(call, replica, reply));
+        StepCall.answer(calls, all, (call, reply) -> addHints(call, replica, reply));
     }
 
     /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */

@@ -2,22 +2,17 @@ package dev.meander.client.internal.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.protocol.Backing;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Version4Rows;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.WireItem;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One or more consecutive rows of a {@link RowGroup}, in the array that they arrived in. */
 public final class Chunk {
@@ -43,10 +38,8 @@ public final class Chunk {
     }
 
     public static List<Chunk> of(ByteString groups) {
-        Backing backing = new Backing(groups);
-        return backing.array == null
-                ? of(groups.toByteArray(), 0, groups.size())
-                : of(backing.array, backing.at, backing.at + groups.size());
+        Backing backing = Backing.of(groups);
+        return of(backing.array(), backing.from(), backing.to());
     }
 
     /** Of the row groups that fill this part of the array. */
@@ -134,41 +127,5 @@ public final class Chunk {
 
     public byte[] layerBytes() {
         return layer.getBytes(UTF_8);
-    }
-
-    /** Finds the array behind a byte string, which protobuf shows only to an output. */
-    private static final class Backing extends ByteOutput {
-        private final int size;
-        byte @Nullable [] array;
-        int at;
-
-        Backing(ByteString bytes) {
-            size = bytes.size();
-            try {
-                UnsafeByteOperations.unsafeWriteTo(bytes, this);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-
-        @Override
-        public void writeLazy(byte[] value, int offset, int length) {
-            if (length == size) {
-                array = value;
-                at = offset;
-            }
-        }
-
-        @Override
-        public void writeLazy(ByteBuffer value) {}
-
-        @Override
-        public void write(byte value) {}
-
-        @Override
-        public void write(byte[] value, int offset, int length) {}
-
-        @Override
-        public void write(ByteBuffer value) {}
     }
 }

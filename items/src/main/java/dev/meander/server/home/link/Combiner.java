@@ -131,7 +131,7 @@ final class Combiner implements GroundLink.Waiter {
             // A new piece asks for no rest until it has measured its rate.
             long asked = 1000L * reply.getStepReply().getRestMicros();
             restNanos = asked > 0 ? asked : restNanos;
-            StepCall.answer(calls, reply.getStepReply(), (_, _) -> {});
+            StepCall.answer(calls, reply.getStepReply().toBuilder(), (_, _) -> {});
         }
     }
 
