@@ -56,6 +56,8 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [A lone write](lone-write.md) | It is near its floor of two syncs and eight hops. ZGC costs a serial pipeline about 5%, and syncing before sending slows writes under load. |
 | [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
 | [Carrying appends](carrying-appends.md) | Flat messages take 8% off the loops, and the pulse goes where entries are quick. Fewer visits to a replica showed no sure gain, so counters for each peer were not built. |
+| [Flat records](flat-records.md) | A write keeps its bytes from the home's log to the block. That saves 1 µs a server; a cache and an index of notes cost more. |
+| [Homes on a sixth of the servers](homes-on-few-servers.md) | 13% less CPU for a thin write, and six times the stall from one death. Not kept. |
 | [Backlogs](backlogs.md) | Costs that grew when a server was behind. No gain in goodput was shown. |
 | [Thin load](thin-load.md) | Sockets, wake-ups, syncs and the data itself put the roofline at 340 µs an operation, above the aim of 300. Naps of the loop save a seventh, and double a write's wait. |
 | [CPU at half load](mid-load-cpu.md) | Smaller batches of reads, helpers and the collector add half to 0.4.0's CPU. Every option only traded that for latency. |
