@@ -31,7 +31,10 @@ final class HomePage {
     /**
      * Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for.
      */
-    private int[] slots;
+    private int[] slots = {};
+
+    /** Their number, so that finding one need not wait for the head of the array. */
+    private int slotCount;
 
     private int addressBits = LEAST_ADDRESS_BITS;
     private int count;
@@ -41,7 +44,7 @@ final class HomePage {
         this.shift = shift;
         this.rows = new HomeSlabs(layers);
         this.receipts = new PageReceipts(0);
-        this.slots = newSlots(expectedRows);
+        clearSlots(expectedRows);
     }
 
     int rowBytes() {
@@ -53,7 +56,7 @@ final class HomePage {
                 + rows.memoryBytes()
                 + receipts.memoryBytes()
                 + deadlines.memoryBytes()
-                + Integer.BYTES * slots.length;
+                + Integer.BYTES * slotCount;
     }
 
     /** Reads the slot where a search for this key starts and the page's parts, and returns something that depends on them. */
@@ -234,7 +237,7 @@ final class HomePage {
         }
         HomePage right = new HomePage(shift, old.layers, moved);
         rows = new HomeSlabs(old.layers);
-        slots = newSlots(kept);
+        clearSlots(kept);
         count = 0;
         removedBytes = 0;
         receipts = new PageReceipts(oldReceipts.count() / 2);
@@ -275,13 +278,13 @@ final class HomePage {
 
     /** Enters the row that was added last. */
     private void index(long key, int at) {
-        if (++count <= FULL_LOAD * slots.length && rows.end() >>> addressBits == 0) {
+        if (++count <= FULL_LOAD * slotCount && rows.end() >>> addressBits == 0) {
             enter(key, at);
             return;
         }
         // More bits are needed only where so many keys collide that the page cannot split.
         addressBits = Math.max(LEAST_ADDRESS_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rows.end()));
-        slots = newSlots(count);
+        clearSlots(count);
         for (int each = 0; each < rows.end(); each = rows.next(each)) {
             enter(keyOf(rows.name(each)), each);
         }
@@ -296,15 +299,16 @@ final class HomePage {
     }
 
     private int firstSlot(long key) {
-        return (int) (((key & 0xFFFFFFFFL) * slots.length) >>> Integer.SIZE);
+        return (int) (((key & 0xFFFFFFFFL) * slotCount) >>> Integer.SIZE);
     }
 
     private int nextSlot(int i) {
-        return i + 1 == slots.length ? 0 : i + 1;
+        return i + 1 == slotCount ? 0 : i + 1;
     }
 
-    private static int[] newSlots(int rows) {
-        return new int[8 + (int) (rows / FRESH_LOAD)];
+    private void clearSlots(int rows) {
+        slotCount = 8 + (int) (rows / FRESH_LOAD);
+        slots = new int[slotCount];
     }
 
     private static long keyOf(byte[] name) {
