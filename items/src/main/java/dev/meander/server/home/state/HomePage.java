@@ -31,10 +31,7 @@ final class HomePage {
     /**
      * Probed linearly. A slot is 0, or a row's address plus one, under as many bits of its key as there is room for.
      */
-    private int[] slots = {};
-
-    /** Their number, so that finding one need not wait for the head of the array. */
-    private int slotCount;
+    private int[] slots;
 
     private int addressBits = LEAST_ADDRESS_BITS;
     private int count;
@@ -44,7 +41,7 @@ final class HomePage {
         this.shift = shift;
         this.rows = new HomeSlabs(layers);
         this.receipts = new PageReceipts(0);
-        clearSlots(expectedRows);
+        this.slots = newSlots(expectedRows);
     }
 
     int rowBytes() {
@@ -56,7 +53,7 @@ final class HomePage {
                 + rows.memoryBytes()
                 + receipts.memoryBytes()
                 + deadlines.memoryBytes()
-                + Integer.BYTES * slotCount;
+                + Integer.BYTES * slots.length;
     }
 
     /** Reads the slot where a search for this key starts and the page's parts, and returns something that depends on them. */
@@ -237,7 +234,7 @@ final class HomePage {
         }
         HomePage right = new HomePage(shift, old.layers, moved);
         rows = new HomeSlabs(old.layers);
-        clearSlots(kept);
+        slots = newSlots(kept);
         count = 0;
         removedBytes = 0;
         receipts = new PageReceipts(oldReceipts.count() / 2);
@@ -278,13 +275,13 @@ final class HomePage {
 
     /** Enters the row that was added last. */
     private void index(long key, int at) {
-        if (++count <= FULL_LOAD * slotCount && rows.end() >>> addressBits == 0) {
+        if (++count <= FULL_LOAD * slots.length && rows.end() >>> addressBits == 0) {
             enter(key, at);
             return;
         }
         // More bits are needed only where so many keys collide that the page cannot split.
         addressBits = Math.max(LEAST_ADDRESS_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rows.end()));
-        clearSlots(count);
+        slots = newSlots(count);
         for (int each = 0; each < rows.end(); each = rows.next(each)) {
             enter(keyOf(rows.name(each)), each);
         }
@@ -299,16 +296,15 @@ final class HomePage {
     }
 
     private int firstSlot(long key) {
-        return (int) (((key & 0xFFFFFFFFL) * slotCount) >>> Integer.SIZE);
+        return (int) (((key & 0xFFFFFFFFL) * slots.length) >>> Integer.SIZE);
     }
 
     private int nextSlot(int i) {
-        return i + 1 == slotCount ? 0 : i + 1;
+        return i + 1 == slots.length ? 0 : i + 1;
     }
 
-    private void clearSlots(int rows) {
-        slotCount = 8 + (int) (rows / FRESH_LOAD);
-        slots = new int[slotCount];
+    private static int[] newSlots(int rows) {
+        return new int[8 + (int) (rows / FRESH_LOAD)];
     }
 
     private static long keyOf(byte[] name) {

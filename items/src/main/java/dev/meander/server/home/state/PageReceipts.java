@@ -19,13 +19,7 @@ final class PageReceipts {
     /** Fills a place that its row no longer needs. It counts as expired. */
     private static final Receipt BLANK = new Receipt(0, -1, 0, false, false);
 
-    // A place has these numbers. Its head is 0 if it is free, or else its row's address plus one, above the flags.
-    private static final int HEAD = 0;
-    private static final int CLIENT = 1;
-    private static final int STAMP = 2;
-    private static final int VERSION = 3;
-    private static final int FIELDS = 4;
-
+    private static final int FIELDS = 3;
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
     private static final int FLAG_BITS = 2;
@@ -37,10 +31,10 @@ final class PageReceipts {
         void visit(int row, Receipt receipt);
     }
 
+    /** For each place, 0 if it is free, or else its row's address plus one, above the flags. */
+    private int[] heads;
+    /** Client, stamp and version. */
     private long[] fields;
-
-    /** Kept apart, so that finding a place need not wait for the head of the array. */
-    private int places;
 
     /** The item's fields, for the few receipts that have any, by their versions. Null while there are none. */
     private @Nullable Map<Long, ByteString> itemFields;
@@ -51,8 +45,8 @@ final class PageReceipts {
     private long oldest = Long.MAX_VALUE;
 
     PageReceipts(int expected) {
-        places = placesFor(expected);
-        fields = new long[FIELDS * places];
+        heads = new int[places(expected)];
+        fields = new long[FIELDS * heads.length];
     }
 
     int count() {
@@ -60,17 +54,17 @@ final class PageReceipts {
     }
 
     int memoryBytes() {
-        return places * FIELDS * Long.BYTES + itemFieldBytes;
+        return heads.length * (Integer.BYTES + FIELDS * Long.BYTES) + itemFieldBytes;
     }
 
-    /** Reads the head of its array, and returns something that depends on it. */
+    /** Reads the heads of its arrays, and returns something that depends on them. */
     int touch() {
-        return fields.length;
+        return heads.length + fields.length;
     }
 
     /** Reads where this row's receipts would lie, and returns something that depends on it. */
     long touch(int row) {
-        return count == 0 ? 0 : head(start(row)) + version(start(row));
+        return count == 0 ? 0 : heads[start(row)] + version(start(row));
     }
 
     /** Oldest first. */
@@ -124,7 +118,7 @@ final class PageReceipts {
     }
 
     void add(int row, Receipt receipt) {
-        if (count + 1 > FULL_LOAD * places) {
+        if (count + 1 > FULL_LOAD * heads.length) {
             resize(count + 4);
         }
         count++;
@@ -132,9 +126,9 @@ final class PageReceipts {
     }
 
     void forEach(Visitor visitor) {
-        for (int place = 0; place < places; place++) {
-            if (head(place) != 0) {
-                visitor.visit(row(head(place)), get(place));
+        for (int place = 0; place < heads.length; place++) {
+            if (heads[place] != 0) {
+                visitor.visit(row(heads[place]), get(place));
             }
         }
     }
@@ -153,9 +147,9 @@ final class PageReceipts {
         oldest = Long.MAX_VALUE;
         // No probe passes a free place, so going round from one lets each receipt move up into the gaps before it.
         int place = free(0);
-        for (int left = places; left > 0; left--, place = next(place)) {
-            int head = head(place);
-            fields[FIELDS * place + HEAD] = 0;
+        for (int left = heads.length; left > 0; left--, place = next(place)) {
+            int head = heads[place];
+            heads[place] = 0;
             if (head != 0 && lapse(place) <= forgotten) {
                 losers[dropped++] = row(head);
                 forgetItemFields(place);
@@ -165,7 +159,7 @@ final class PageReceipts {
             }
         }
         count -= dropped;
-        if (count <= places / 4) {
+        if (count <= heads.length / 4) {
             resize(count);
         }
         for (int i = 0; i < dropped; i++) {
@@ -175,11 +169,11 @@ final class PageReceipts {
 
     private Receipt get(int place) {
         return new Receipt(
-                fields[FIELDS * place + CLIENT],
-                fields[FIELDS * place + STAMP],
+                fields[FIELDS * place],
+                fields[FIELDS * place + 1],
                 version(place),
-                (head(place) & EXISTED) != 0,
-                (head(place) & CONFLICT) != 0,
+                (heads[place] & EXISTED) != 0,
+                (heads[place] & CONFLICT) != 0,
                 itemFields == null ? ByteString.EMPTY : itemFields.getOrDefault(version(place), ByteString.EMPTY));
     }
 
@@ -199,11 +193,10 @@ final class PageReceipts {
     }
 
     private void set(int place, int row, Receipt receipt) {
-        fields[FIELDS * place + HEAD] =
-                (row + 1) << FLAG_BITS | (receipt.existed() ? EXISTED : 0) | (receipt.conflict() ? CONFLICT : 0);
-        fields[FIELDS * place + CLIENT] = receipt.client();
-        fields[FIELDS * place + STAMP] = receipt.stamp();
-        fields[FIELDS * place + VERSION] = receipt.version();
+        heads[place] = (row + 1) << FLAG_BITS | (receipt.existed() ? EXISTED : 0) | (receipt.conflict() ? CONFLICT : 0);
+        fields[FIELDS * place] = receipt.client();
+        fields[FIELDS * place + 1] = receipt.stamp();
+        fields[FIELDS * place + 2] = receipt.version();
         if (!receipt.fields().isEmpty()) {
             keepItemFields(receipt);
         }
@@ -211,15 +204,11 @@ final class PageReceipts {
     }
 
     private long lapse(int place) {
-        return Receipt.lapse(fields[FIELDS * place + STAMP], version(place));
-    }
-
-    private int head(int place) {
-        return (int) fields[FIELDS * place + HEAD];
+        return Receipt.lapse(fields[FIELDS * place + 1], version(place));
     }
 
     private long version(int place) {
-        return fields[FIELDS * place + VERSION];
+        return fields[FIELDS * place + 2];
     }
 
     private int first(int row) {
@@ -228,8 +217,8 @@ final class PageReceipts {
 
     /** The row's next place from this one on, or -1. */
     private int find(int row, int from) {
-        for (int place = from; head(place) != 0; place = next(place)) {
-            if (row(head(place)) == row) {
+        for (int place = from; heads[place] != 0; place = next(place)) {
+            if (row(heads[place]) == row) {
                 return place;
             }
         }
@@ -238,39 +227,41 @@ final class PageReceipts {
 
     private int free(int row) {
         int place = start(row);
-        while (head(place) != 0) {
+        while (heads[place] != 0) {
             place = next(place);
         }
         return place;
     }
 
     private int start(int row) {
-        return (int) ((Integer.toUnsignedLong(row * 0x9E3779B9) * places) >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(row * 0x9E3779B9) * heads.length) >>> Integer.SIZE);
     }
 
     private int next(int place) {
-        return place + 1 == places ? 0 : place + 1;
+        return place + 1 == heads.length ? 0 : place + 1;
     }
 
     private void enter(int head, long[] source, int from) {
         int place = free(row(head));
-        System.arraycopy(source, FIELDS * from, fields, FIELDS * place, FIELDS);
-        fields[FIELDS * place + HEAD] = head;
+        heads[place] = head;
+        for (int field = 0; field < FIELDS; field++) {
+            fields[FIELDS * place + field] = source[FIELDS * from + field];
+        }
     }
 
     private void resize(int expected) {
+        int[] oldHeads = heads;
         long[] oldFields = fields;
-        places = placesFor(expected);
-        fields = new long[FIELDS * places];
-        for (int place = 0; place < oldFields.length / FIELDS; place++) {
-            int head = (int) oldFields[FIELDS * place + HEAD];
-            if (head != 0) {
-                enter(head, oldFields, place);
+        heads = new int[places(expected)];
+        fields = new long[FIELDS * heads.length];
+        for (int place = 0; place < oldHeads.length; place++) {
+            if (oldHeads[place] != 0) {
+                enter(oldHeads[place], oldFields, place);
             }
         }
     }
 
-    private static int placesFor(int receipts) {
+    private static int places(int receipts) {
         return (int) Math.ceil(receipts / FRESH_LOAD);
     }
 
