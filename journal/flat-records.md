@@ -68,6 +68,8 @@ What is saved goes into smaller batches, since the loop runs as many rounds as f
   previous move. We had put that line of the first profile down to inlining. Each page now knows the lowest version from itself on, so the search starts at the right page.
 - **That prefetching across ranges would pay.** Small entries cannot overlap their own misses, so we let the benchmark walk down to the blocks of 16 steps together. The ground took 7.3 µs against 7.3 with one step an entry, and 6.6 against 7.0 with two.
   Prefetching for a lone step, or for a step's origin too, was 3 to 13% worse. Those runs took turns within one process, but on a busy machine. None of the three is kept.
+- **That a home's page had misses to spare.** "Keep a receipt's head beside its numbers" joined two arrays, and kept their lengths in the page. The home's time fell by 5% against the ground's, in one run on a busy machine,
+  and receipts took 14% more memory. It is reverted.
 
 ## What is left
 
