@@ -217,7 +217,9 @@ class DoubtfulRowsScenarioTest {
             Operator.Run run = operator.begin(true);
             // It stops with the item on the ground, and its row still in the file.
             stage.cluster.network.tap((_, _, message) -> operator.diskIsFull |=
-                    !run.hasEnded() && message.getRecovery().getSteps().getStepsCount() > 0); assertThatThrownBy(run::await).hasMessageContaining("disk is full"); assertThat(operator.unsureRows).isNotEmpty();
+                    !run.hasEnded() && message.getRecovery().getSteps().getStepsCount() > 0);
+            assertThatThrownBy(run::await).hasMessageContaining("disk is full");
+            assertThat(operator.unsureRows).isNotEmpty();
             operator.diskIsFull = false;
         }
 

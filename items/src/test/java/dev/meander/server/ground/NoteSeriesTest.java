@@ -17,17 +17,23 @@ class NoteSeriesTest {
     private record Made(long number, long cell, ItemName name, long version) {}
 
     @Test
-void anOldNoteIsFoundThoughItCameAmongMuchNewerOnes() {
-NoteSeries series = new NoteSeries(Key.FIRST);
-ItemName name = ItemName.of(new byte[] {'a'}, new byte[] {'b'});
-for (long cell = 1; cell <= 5000; cell++) {
-Change step = Change.newBuilder().setName(name.toWire()).setOrigin(cell).setVersion(cell == 4000 ? 5 : 10_000 + cell).build();
-series.add(cell, name, ChangeRecord.of(step), 0, 0, false); }
+    void anOldNoteIsFoundThoughItCameAmongMuchNewerOnes() {
+        NoteSeries series = new NoteSeries(Key.FIRST);
+        ItemName name = ItemName.of(new byte[] {'a'}, new byte[] {'b'});
+        for (long cell = 1; cell <= 5000; cell++) {
+            Change step = Change.newBuilder()
+                    .setName(name.toWire())
+                    .setOrigin(cell)
+                    .setVersion(cell == 4000 ? 5 : 10_000 + cell)
+                    .build();
+            series.add(cell, name, ChangeRecord.of(step), 0, 0, false);
+        }
 
-assertThat(series.newest(4000, name, 1, 6)).isNotNull(); }
+        assertThat(series.newest(4000, name, 1, 6)).isNotNull();
+    }
 
-@Test
-void aStepFindsItsKeysNoteHoweverLateItIs() {
+    @Test
+    void aStepFindsItsKeysNoteHoweverLateItIs() {
         SplittableRandom random = new SplittableRandom(1);
         NoteSeries series = new NoteSeries(Key.FIRST);
         List<Made> made = new ArrayList<>();
