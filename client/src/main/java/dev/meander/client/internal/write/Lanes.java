@@ -32,6 +32,10 @@ final class Lanes {
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
 
+    private static final int WAIT_PER_TIME_LEFT = 4;
+    private static final Failure NO_ROOM =
+            Wire.failure(Failure.Code.OVERLOADED, "the cluster had no room for the write within the timeout");
+
     /** Takes back the writes that leave a lane unsent. */
     interface Owner {
         /** To be looked at again now. */
@@ -60,6 +64,9 @@ final class Lanes {
 
         /** Its first single write has found no room in its leader's window. */
         boolean full;
+
+        /** When any of its writes last found no room. */
+        long crowdedNanos = Long.MIN_VALUE / 2;
 
         Lane(Route route) {
             this.route = route;
@@ -242,7 +249,10 @@ final class Lanes {
             } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
                 // It would most likely end in doubt, and hold up those that have the time.
                 owner.refuse(pending, cluster.unavailable(route, peer.name() + " is still loading its ranges"));
+            } else if (isTooLate(lane, pending, now)) {
+                owner.refuse(pending, NO_ROOM);
             } else if (!sender.offer(peer, pending)) {
+                lane.crowdedNanos = now;
                 return false;
             } else if (lane.leaderless) {
                 pending.scout = true;
@@ -250,6 +260,13 @@ final class Lanes {
             }
         }
         return true;
+    }
+
+    /** Behind a long backlog, a write that is sent near its deadline would most likely end in doubt. */
+    private boolean isTooLate(Lane lane, PendingWrite pending, long now) {
+        return !pending.inDoubt
+                && (pending.overloaded || now - lane.crowdedNanos < STALE_ROUND_NANOS)
+                && now - pending.waitingSinceNanos > WAIT_PER_TIME_LEFT * (pending.ownDeadlineNanos - now);
     }
 
     private void endRound(Lane lane, long now) {
