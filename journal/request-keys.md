@@ -37,7 +37,18 @@ A home that has been set back cannot tell a repeat from a new key. We weighed tw
 
 Its surviving receipts go too, since the best copy's log may end in writes that were never committed.
 
+## The cost
+
+Three servers had two quiet cores each, and one Java client sent 30,000 puts a second to 500,000 items, a few far busier than the rest. Runs of 12 s alternated on one cluster, after two to warm it up.
+
+| Each put has | The servers' CPU for one, in µs, all three together | The client's |
+|---|---|---|
+| No key | 127.1, 124.5, 121.8, 124.1 | 16.5 to 17.7 |
+| A UUID | 139.4, 126.4, 127.4, 131.9 | 16.3 to 18.1 |
+
+That is 5.5% more on average, and 10% in the first pair, when the keys' code was least warm. The homes held up to 1.8 million receipts, a tenth of what ten minutes at that rate would leave, and none had begun to expire.
+
 ## Checks
 
 One seed in four gives half of its single writes a key, and repeats them through other clients: at once, after failures, and seconds after the outcome. The history has each as one write, so every existing check sees a second effect.
-150 such seeds had 22,397 replays and no failure. `meander check` does the same on real processes, through Java and HTTP alternately.
+150 such seeds had 22,397 replays and no failure. `meander check` does the same on real processes, through Java and HTTP. `RequestKeysOverHttpTest` makes 200 bookings through two gateways while each server is killed in turn, kills all, and repeats 20: 200 slots are taken.

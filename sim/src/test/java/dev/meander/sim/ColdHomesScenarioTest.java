@@ -4,6 +4,7 @@ import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.Outcome;
+import dev.meander.client.Write;
 import dev.meander.geo.Span;
 import dev.meander.sim.check.Change.Condition;
 import dev.meander.sim.check.Details;
@@ -35,6 +36,22 @@ class ColdHomesScenarioTest {
         write(0, ITEMS, number -> put(number, 0));
         stage.rest();
         restart();
+    }
+
+    @Test
+    void aHomeThatIsNotLoadedStillReadsItsRequestKeys() {
+        List<Write> writes = IntStream.range(0, 50)
+                .mapToObj(number -> Write.delete("bikes", "absent" + number).key("k"))
+                .toList();
+        var first = client.client.batch(writes);
+        stage.cluster.await("the writes", 30, first::isDone);
+        stage.world.runFor(5 * SECONDS);
+        restart();
+
+        var repeats = client.client.batch(writes);
+        stage.cluster.await("the repeats", 30, repeats::isDone);
+
+        assertThat(repeats.join()).allMatch(Outcome::replayed);
     }
 
     @Test

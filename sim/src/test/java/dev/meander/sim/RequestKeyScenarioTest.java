@@ -28,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeat comes through another client than its first try, so that nothing but the key can tell. */
 class RequestKeyScenarioTest {
@@ -132,13 +130,10 @@ class RequestKeyScenarioTest {
         assertReplayed(puts, await(stage.client.client.load(puts)));
     }
 
-    /** With 1 MB, a home that starts does not load its rows. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void receiptsOutlastSplitsMovesAndALossOfPower(boolean cold) {
-        use(new Stage(1, 6, cold ? Map.of("memory.mb", "1") : Map.of()));
+    @Test
+    void receiptsOutlastSplitsMovesAndALossOfPower() {
+        use(new Stage(1, 6, Map.of()));
         List<Outcome> outcomes = await(stage.client.client.batch(bookings(300)));
-        stage.cluster.machines.forEach(machine -> machine.drive.indexBytes = cold ? 2_000_000 : 0);
 
         restartAll();
         assertReplayed(bookings(300), outcomes);

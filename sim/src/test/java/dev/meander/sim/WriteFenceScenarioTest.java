@@ -86,6 +86,20 @@ class WriteFenceScenarioTest {
     }
 
     @Test
+    void aLaterWriteStillCountsAfterAPauseOfAGatewayWhoseClockIsSlow() {
+        stage.cluster.machines.forEach(machine -> machine.computer.setClockRate(1));
+        slow.computer.setClockRate(0.96);
+        caller.call("GEOADD bikes 1 1 old");
+        slow.loop.pause();
+        stage.world.runFor(200 * MILLIS);
+        other.call("GEOADD bikes 2 2 old");
+        stage.world.runFor(15 * SECONDS);
+        slow.loop.resume();
+
+        assertThat(caller.call("ZREM bikes old").getFirst()).matches(OVERTAKEN);
+    }
+
+    @Test
     void aPutFromAPauseDoesNotBringBackAnItemWhoseDeleteIsForgotten() {
         slow.loop.pause();
         stage.world.runFor(SECONDS);
