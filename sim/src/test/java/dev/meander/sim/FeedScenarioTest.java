@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed through what happens to ranges and servers. {@code Stage.finish} holds each follower to its promises. */
@@ -657,11 +658,11 @@ class FeedScenarioTest {
         assertThat(watchers).allMatch(Watcher::hasExpired);
     }
 
-    /** The cursor is behind the restored clocks, unless it has seen them leap. */
+    /** The cursor is behind the restored clocks, unless it has seen them leap. At version 4 it has no milestone. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap) {
-        Stage stage = twoCities(25, 3, Map.of());
+    @CsvSource({"false, 4", "true, 4", "false, 5", "true, 5"})
+    void andDisksThatWereCopiedAtOneInstantWithoutABarrier(boolean leap, int version) {
+        Stage stage = inTwoCities(Stage.atVersion(version, 25, 3, Map.of()));
         Follower early = follow(stage, false);
         Follower late = follow(stage, false);
         Watcher watcher = watchAll(stage);
@@ -919,7 +920,10 @@ class FeedScenarioTest {
     }
 
     private static Stage twoCities(long seed, int servers, Map<String, String> settings) {
-        Stage stage = new Stage(seed, servers, settings);
+        return inTwoCities(new Stage(seed, servers, settings));
+    }
+
+    private static Stage inTwoCities(Stage stage) {
         stage.cluster.history.unfoldMostWrites();
         stage.split(IN_SYDNEY);
         stage.rest();
