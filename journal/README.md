@@ -24,7 +24,11 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Coverings](covering.md) | A 4 by 4 grid on each cube face takes 0.4 µs, where S2's coverer takes 11 to 29. |
 | [Scan blocks](scan-blocks.md) | Blocks of up to 64 rows under a tree of boxes. The Vector API gained nothing on whole searches. [Columns](columns.md) replaced the block's layout. |
 | [Columns](columns.md) | A block is columns in one reused array: 10,000 results without values take the index 77 µs, not 295. [Packs](packs.md) replaced its headers and ids. |
-| [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. |
+| [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. [One row format](row-format.md) replaced them. |
+| [One row format](row-format.md) | The stored row is the same bytes in logs, blocks and replies, for 15 bytes more a copy. Nothing that is stored changed. |
+| [Flat blocks](flat-blocks.md) | Rounded positions, vectors and rows ready for the wire take a quarter off a search. Appending rows lost to keeping them in order. What is left is waiting for memory. |
+| [Huge pages under ZGC](huge-pages.md) | A server can ask for them itself, and saves 3% to 8% of its CPU. Not adopted yet, since a start costs more. |
+| [Loading](loading.md) | Less garbage spares the collector two thirds of its work in a start. Storing blocks as memory has them would save about an eighth of one, and was not built. |
 | [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Sketches then saved a fifth to a quarter. Polygons stop at 2,000 vertices. |
 | [Query threads](query-threads.md) | Threads with a lock for each range, not shards: three servers carry 180,000 operations a second, up from 45,000; 380,000 was missed. One wrong answer found and fixed. |
 | [Unhindered searches](unhindered-searches.md) | A merge joins the two indexes in memory, and searches go on through it: failed queries fell from 23,862 to 0. |

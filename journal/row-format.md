@@ -1,14 +1,14 @@
-# One row from the request to the reply
+# One row from the log to the reply
 
 ## The problem
 
 An item had four forms: fields of a message in requests and logs, a row on the disk, [packs](packs.md) of offsets in a block, and other packs in a reply, with ids joined and UUIDs unpacked.
-Copying rows into a reply and encoding it took 10 of a query's 55 µs, and packing was a fifth of loading a range.
+Copying rows into a reply and encoding it took 10 of a query's 55 µs.
 
 ## The choice
 
-**The row that checkpoints have always had is the one format** (`Rows`): a head of position, version, lengths and id, then the value, then the attributes. Requests, logs, checkpoints, snapshots, the history and
-backups hold exactly those bytes. So nothing that is stored changed, and no stored format needs a version.
+**The row that checkpoints have always had is the one format** (`Rows`): a head of position, version, lengths and id, then the value, then the attributes. Logs, checkpoints, snapshots, the history and
+backups hold exactly those bytes. A client's write is still a message, of which its server makes the row. So nothing that is stored changed, and no stored format needs a version.
 
 A block and a reply (`RowGroup`) hold the same bytes, with two differences:
 

@@ -6,7 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of an item in a request, a log, a checkpoint, a block and a reply. A <em>row</em> is, little-endian:
+ * The layout of an item in a log, a checkpoint, a block and a reply. A <em>row</em> is, little-endian:
  *
  * <pre>
  * head        latitude (8 bytes), longitude (8), version (8), lengths (4), id

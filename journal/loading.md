@@ -1,0 +1,40 @@
+# Loading
+
+## The problem
+
+A third of a [restart](restarts.md) is loading. The plan was to store blocks as memory has them, so that loading is a read and a checksum.
+
+## The profile
+
+One server with 5 million items and UUIDs, just imported, so that each range lies in some 50 runs. It had ZGC and was told of three cores, on a busy machine. Seconds of CPU until it was ready, with [rows](row-format.md) that need no packing:
+
+| | Seconds | Would blocks on the disk save it? |
+|---|---|---|
+| Compilers | 3.1 | No |
+| The loop, and the main thread | 2.4 | No |
+| Committing and first touching the heap | About 1.4 | No |
+| The collector | 1.0 | Partly |
+| Merging runs, row by row | About 1.1 | Yes |
+| Building blocks | About 0.9 | Yes |
+| Building homes | About 0.7 | No |
+| Merges in the background | 0.8 | No |
+| Reading and checksums | 0.5 | No |
+| All | 13.3 | |
+
+## What was done
+
+Loading made 716 bytes of objects for an item that keeps 247. So the collector found every page of new blocks half empty, and copied it.
+
+| Change | Gain, in one profile each |
+|---|---|
+| A walk over runs reuses its rows and its read buffers, and a home's loader one buffer | The collector takes 0.4 s, not 1.0 to 1.4 |
+| A run's next 2 KB are fetched together, since among 50 runs they have left the cache | 0.26 s less, of the loaders' 5.4 |
+
+**A whole start did not show it.** It took 6.7 to 7.9 s with and without the first change, in two runs each, and the machine's other work moved it by more than that.
+
+## Blocks on the disk
+
+They were **not built**. By the profile they would save 2 s of 13, and a larger share with 15 million items, where the compilers' part stays the same.
+
+They also do not fit the runs as they are. A checkpoint that wrote changed blocks would write 10 KB for each row of 170 bytes. So only a sweep could write them, and a start would apply all later rows one by one. Those may be 40% as many as the live
+ones, and a put costs ten times what loading a row does. To gain, a start would have to merge the later rows into only the blocks that they touch, and cold pages would have to be read by layer and not by key.
