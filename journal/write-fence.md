@@ -32,6 +32,7 @@ The first sketch was "refuse if the item's version is above the fence, and is an
 - The first conversion of times ignored drift. The simulator's clocks differ by percents, and a pause of 100 s let the old delete through.
 - The second allowed 5% of the write's age. A pipeline that had run for 12 s then reached half a second into the past, and its `DEL` was refused for what the pipeline before it had written. The comparison with real Redis showed that, once.
 - What a home knew of each layer was at first not replicated. A replica that had just restarted or moved would have refused a pipeline's `DEL` for that pipeline's own writes.
+- A late drop was at first tested only before it closed the homes. A paused gateway releases the drop and the later put together, so the put was saved between the test and the closing, and deleted: 2 times in 18 on real processes. The drop is now tested again once all homes are closed, and called off.
 - We meant to delete all watching of the socket. A caller that waited and closed has been promised that the gateway stops trying, so that stays. It is now a comparison of two times that the fence needs anyway, and no safety rests on it.
 
 ## Options not built
@@ -70,6 +71,10 @@ In return a pause refuses only the writes that would do harm, and closes no conn
 The case above now undoes 0 puts of 4 on real processes.
 
 ## What remains
+
+A home dates a write by its own clock, less the wait in the gateway. So one that lay in a paused server's socket seems to be new, and the next of its item is refused. The gateway could bound the date too, but only by a clock that may be behind, which is the unsafe side.
+
+The cost of the fence, and of handing each write to its item's thread, has not been measured on quiet cores.
 
 A request that the network has held looks new. So does one that a pipeline has kept unread for over 15 s while it was being answered. A drop that has begun goes on. Before `meander upgrade` no fence is sent, and a gateway refuses what has waited through a pause.
 Requests then carry no limit on their transit, so a pause just before the socket is not caught: that was 4 writes in 1,600 [in the first design](paused-gateways.md).

@@ -9,10 +9,14 @@ import dev.meander.client.AsyncClient;
 import dev.meander.client.Item;
 import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
+import dev.meander.geo.Span;
 import dev.meander.protocol.Protocol;
+import dev.meander.protocol.Wire;
 import dev.meander.sim.RedisGateway.Caller;
+import dev.meander.sim.check.Name;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
+import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,6 +101,38 @@ class WriteFenceScenarioTest {
         slow.loop.resume();
 
         assertThat(caller.call("ZREM bikes old").getFirst()).matches(OVERTAKEN);
+    }
+
+    /** The steps that close the other homes are lost until the later write has been saved in one of those. */
+    @Test
+    void aDropThatWaitedSparesAWriteThatIsSavedWhileItClosesTheHomes() {
+        for (int i = 0; i < 6; i++) {
+            stage.split(bike(i).stored().homeKey());
+        }
+        stage.rest();
+        List<Message> lost = new ArrayList<>();
+        stage.cluster.network.setCensor(
+                message -> message.getDropStep().getStep().getKind() == DropStep.Kind.CLOSE && lost.add(message)
+                        ? Message.getDefaultInstance()
+                        : message);
+        slow.loop.pause();
+        stage.world.runFor(SECONDS);
+        slow.loop.resume();
+        caller.send("DEL bikes");
+        stage.cluster.await("the closing", 5, () -> !lost.isEmpty());
+        Span open = Wire.span(
+                stage.cluster.rangeOf(Wire.key(lost.getFirst().getDropStep().getKey())));
+        Name later = IntStream.range(0, 1000)
+                .mapToObj(Stage::bike)
+                .filter(name -> open.contains(name.stored().homeKey()))
+                .findFirst()
+                .orElseThrow();
+        assertThat(other.call("GEOADD bikes 2 2 " + later.id())).containsExactly(":1");
+        stage.cluster.network.setCensor(message -> message);
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+        assertThat(other.call("GEOADD bikes 3 3 " + later.id(), "GEOADD bikes 3 3 old"))
+                .containsExactly(":0", ":0");
     }
 
     @Test

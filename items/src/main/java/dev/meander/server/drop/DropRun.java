@@ -6,6 +6,7 @@ import static dev.meander.wire.DropStep.Kind.CLOSE;
 import static dev.meander.wire.DropStep.Kind.CUT;
 import static dev.meander.wire.DropStep.Kind.ERASE;
 import static dev.meander.wire.DropStep.Kind.PROGRESS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.meander.geo.Span;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one drop through its steps, each over all ranges of a kind before the next. It has the layer's own home log how far
@@ -55,6 +57,11 @@ final class DropRun {
 
     /** That of the caller who last asked for it, or 0. */
     private long fence;
+
+    /** The drop with its fence, if that is being tested. */
+    private @Nullable Drop late;
+
+    private boolean overtaken;
 
     /** The id of the drop that its fence has stopped. */
     private OptionalLong refused = OptionalLong.empty();
@@ -152,12 +159,38 @@ final class DropRun {
             closeFirst();
             return;
         }
-        Drop fenced = own.getDrop().toBuilder().setFence(fence).build();
+        late = own.getDrop().toBuilder().setFence(fence).build();
+        askIfOvertaken(late, this::closeFirst, this::refuse);
+    }
+
+    private void askIfOvertaken(Drop fenced, Runnable ifNot, Runnable ifSo) {
         rounds.run(
                 List.of(Span.HOMES),
                 _ -> DropStepRequest.newBuilder().setStep(step(ASK).setDrop(fenced)),
-                (_, reply) -> refused = reply.getOvertaken() ? OptionalLong.of(fenced.getId()) : refused,
-                () -> rounds.after(0, refused.isPresent() ? this::stop : this::closeFirst));
+                (_, reply) -> overtaken |= reply.getOvertaken(),
+                () -> rounds.after(0, overtaken ? ifSo : ifNot));
+    }
+
+    /** A write may have been saved between the first test and the closing of its home. None can be now. */
+    private void checkFenceAgain() {
+        if (late == null) {
+            cutFirst();
+        } else {
+            askIfOvertaken(late, this::cutFirst, this::callOff);
+        }
+    }
+
+    /** It has no cut, so it has deleted nothing. The other homes open the layer when they next ask this one. */
+    private void callOff() {
+        home.log(
+                step(CLEAR).setOwnHome(Wire.of(ownKeys)),
+                taken -> rounds.after(0, taken.hasCut() ? this::stop : this::refuse),
+                retry(this::callOff));
+    }
+
+    private void refuse() {
+        refused = OptionalLong.of(requireNonNull(late).getId());
+        stop();
     }
 
     private void closeFirst() {
@@ -174,7 +207,7 @@ final class DropRun {
     }
 
     private void close() {
-        round(CLOSE, List.of(Span.HOMES), reply -> highest = Math.max(highest, reply.getMark()), this::cutFirst);
+        round(CLOSE, List.of(Span.HOMES), reply -> highest = Math.max(highest, reply.getMark()), this::checkFenceAgain);
     }
 
     private void cutFirst() {
