@@ -183,12 +183,22 @@ class OutageScenarioTest {
 
     /** No peer in that zone saw the end, as if it had been out while the two others were copied. */
     @ParameterizedTest
-    @CsvSource({"1, 6", "3, 9"})
-    void thatNeedsOneVouchIfTheTwoAreAllOfAZonesPeers(long seed, int servers) {
-        start(seed, servers);
+    @ValueSource(longs = {1, 2, 3})
+    void thatNeedsOneVouchIfTheTwoAreAllOfAZonesPeers(long seed) {
+        start(seed, 6);
         losePower(zone(2).subList(0, 1), 5000);
         losePower(stage.cluster.running(), 0);
         assertOneVouchServesWithout(List.of(zone(2).get(1)));
+    }
+
+    /** Whether some server has no third peer in that zone depends on where the planner has put the ranges. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void twoOfAZonesThreeNeedOneVouchAtMost(long seed) {
+        start(seed, 9);
+        losePower(zone(2).subList(0, 1), 5000);
+        losePower(stage.cluster.running(), 0);
+        assertAtMostOneVouchServesWithout(List.of(zone(2).get(1)));
     }
 
     @ParameterizedTest
