@@ -65,6 +65,11 @@ The servers took 230 to 250 µs a write in the first five rows, and 155 to 185 w
 Words that wait and batches at the homes may each be worth something, but these runs do not prove it. They also change the timing of every simulated run, and four tests that hold for one seed then fail. So they are not in the product yet.
 Polling looks best, but a loop that polls counts as busy, and takes its core from searches where cores are few. It needs a rule for when to poll.
 
+## Not measured
+
+The new rule for the pulse has not run on real servers. Its basis is 0.6.0 with the pulse on and off: 21 and 16 ms on six cores, in one run each, for 8% more CPU.
+Nor have the mix with queries, thin load, the stadium or an import been timed with any of these changes.
+
 ## What stands between this and 3 ms
 
 A write takes about twelve passes of some loop, and two syncs. At 1,000 to 4,000 writes a second that is 1.7 ms, as in the model. A pass grows as its loop fills, and the loops spend about 20 µs each on a write, where the model's spend 6.

@@ -70,7 +70,9 @@ Two things went wrong on the way:
 - A milestone first counted as the range's last record. A quiet range needs no history, so that ended good cursors where a server had lost its own. It now has a time apart.
 - A watch's reader counted the wait for the milestone as part of its round. On a slow link every round then seemed stalled, and none ended.
 
-It costs a feed or a watch one round trip and one commit for each delivery, and a cursor some 35 characters. All watches of one reader share a milestone, so when the timeline changes, a watch needs a range that may lie outside its area.
+It costs a feed or a watch one round trip and one commit for each delivery, and a cursor some 35 characters. That delay has not been measured. All watches of one reader share a milestone, so when the timeline changes, a watch needs a range that may lie outside its area.
+
+On real processes, a cursor of 0.6.0 went on through the upgrade, a client of 0.6.0 took a new cursor, and it outlasted the killing of all servers and was ended by a restore. The change under way was shown only in the simulator.
 
 ## What no fix can reach
 
