@@ -129,7 +129,7 @@ final class Overload {
             machine.computer.processor.setLogPrice(LOGGED_BYTE_NANOS);
         }
         var _ = cluster.network.tap((from, _, message) -> {
-            if (message.getQueryReply().getLayersCount() > 0) {
+            if (message.getQueryReply().getAnsweredCount() > 0) {
                 from.processor.spend(SEARCH_NANOS);
             }
         });
