@@ -35,6 +35,10 @@ public final class OverloadDetector {
         excusedUntilNanos = now + CATCH_UP_NANOS;
     }
 
+    public boolean isCatchingUp(long now) {
+        return now < excusedUntilNanos;
+    }
+
     /** Takes how many reads wait. To be called often while any does. */
     boolean shedsReads(int count, long now) {
         reads = count;
@@ -51,7 +55,7 @@ public final class OverloadDetector {
         int waiting = reads + writes;
         if (now >= periodEndNanos) {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
-            backedUpPeriods = watched && answered && now >= excusedUntilNanos && waiting > 0 ? backedUpPeriods + 1 : 0;
+            backedUpPeriods = watched && answered && !isCatchingUp(now) && waiting > 0 ? backedUpPeriods + 1 : 0;
             if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier) {
                 shed(now);
             }
