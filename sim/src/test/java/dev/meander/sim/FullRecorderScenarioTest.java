@@ -34,7 +34,7 @@ class FullRecorderScenarioTest {
     void aServerThatCannotWriteAtAllStopsNoOtherRange() {
         loseAZoneAfterFilling(true);
         KnownIssue.shows(
-                "has stopped taking writes",
+                "has yet to take an earlier change of this item",
                 () -> assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error())
                         .isNull());
     }
@@ -83,7 +83,7 @@ class FullRecorderScenarioTest {
 
         assertThat(recorder.host().confirmed()).isTrue();
         KnownIssue.shows(
-                "has stopped taking writes",
+                "has yet to take an earlier change of this item",
                 () -> assertThat(stage.client.writeNow(Edit.put(bike(0), PLACE)).error())
                         .isNull());
         stage.cluster.network.setCensor(message -> message);

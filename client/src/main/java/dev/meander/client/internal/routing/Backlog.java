@@ -20,7 +20,7 @@ public final class Backlog {
     /** Windows also open as time passes. */
     private static final long TICK_NANOS = 5_000_000;
 
-    private static final long OVERDUE_NANOS = 30_000_000;
+    private static final long OVERDUE_NANOS = 15_000_000;
 
     /** If the overdue had no turns of their own, callers that ask again as soon as they are answered would starve them. */
     private static final int TURNS_PER_OVERDUE = 4;
