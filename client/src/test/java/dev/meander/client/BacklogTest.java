@@ -87,6 +87,20 @@ class BacklogTest {
     }
 
     @Test
+    void aRangesRefusalsJustAfterAPauseFailNoRead() {
+        cluster.loop.await(client.search(HERE));
+        cluster.pauseUntilNanos = cluster.loop.nanos() + 1500 * MS;
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).overloaded = true);
+        cluster.loop.schedule(
+                1900 * MS, () -> IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).overloaded = false));
+
+        List<CompletableFuture<?>> calls = offer(2500, i -> client.search(HERE));
+        cluster.loop.runFor(500 * MS);
+
+        assertThat(calls).allMatch(BacklogTest::hasSucceeded);
+    }
+
+    @Test
     void aRequestThatABusyServerRefusesIsSentAgain() {
         for (Message.BodyCase kind : List.of(QUERY, WRITE)) {
             for (int i = 0; i < 9; i++) {
