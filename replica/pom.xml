@@ -24,10 +24,5 @@
       <artifactId>meander-placement</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- For its maps of unboxed keys. -->
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-common</artifactId>
-    </dependency>
   </dependencies>
 </project>

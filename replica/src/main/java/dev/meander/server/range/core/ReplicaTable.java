@@ -9,8 +9,8 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicas on one server, which never overlap. Query threads read it too, under the layout's lock. */
 public final class ReplicaTable {
     private final Services services;
-    private final LongObjectHashMap<Replica> byId = new LongObjectHashMap<>();
+    private final Map<Long, Replica> byId = new HashMap<>();
 
     private final TreeMap<Key, Replica> byStart = new TreeMap<>();
 
