@@ -28,7 +28,7 @@ public interface Link {
 
     /**
      * A little-endian buffer with room for a flat frame of up to so many bytes, to be filled and given to {@link #endFlat}
-     * before anything else is sent. It makes no system call, so it may be filled under a lock.
+     * before anything else is sent. It writes nothing to the socket, so it may be filled under a lock.
      */
     default ByteBuffer beginFlat(int mostBytes) {
         throw new UnsupportedOperationException("this link carries no flat frames");

@@ -80,11 +80,11 @@ public final class PlainSearches {
         CausalClock clock = services.calls().causalClock();
         ByteBuffer frame;
         int rowBytes;
-        long searchedNanos;
+        long copiedNanos;
         try (HeldRanges ranges = new HeldRanges(services.layout(), clock, arrivedNanos, false, nowNanos, 0)) {
             LeasedGround ground = new LeasedGround(replicas, request, area, false, ranges);
             Found found = searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground);
-            searchedNanos = services.loop().nanos();
+            long searchedNanos = services.loop().nanos();
             if (found.pageFull()
                     || found.gaveUp()
                     || ground.metGap()
@@ -97,15 +97,16 @@ public final class PlainSearches {
             frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, found)
                     .beginOn(link, rowBytes);
             found.copyTo(frame);
-            log.add(ranges.held(), area, searchedNanos - nowNanos, rowBytes, false);
+            copiedNanos = services.loop().nanos();
+            log.add(ranges.held(), area, copiedNanos - nowNanos, rowBytes, false);
         }
         link.endFlat(frame);
         services.counters().count(QUERIES);
         services.counters().stages.record(ServerStage.READ_QUEUE, nowNanos - arrivedNanos);
-        services.counters().stages.record(ServerStage.READ_SEARCH, searchedNanos - nowNanos);
+        services.counters().stages.record(ServerStage.READ_SEARCH, copiedNanos - nowNanos);
         services.counters()
                 .stages
-                .record(ServerStage.READ_ENCODE, services.loop().nanos() - searchedNanos);
+                .record(ServerStage.READ_ENCODE, services.loop().nanos() - copiedNanos);
         return rowBytes;
     }
 

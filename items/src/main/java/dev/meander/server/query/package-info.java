@@ -18,7 +18,7 @@
  * So a read of several ranges checks all their leases again at its end, and starts over if one has gone.
  *
  * <p><b>Plain searches.</b> {@link dev.meander.server.query.PlainSearches} answers a search that needs no notes, hints or waits. It holds the
- * same locks and leases, and fills the link's buffer under them, but makes no system call until it has let them go.
+ * same locks and leases, and fills the link's buffer under them, but writes to the socket only once it has let them go.
  *
  * <p>Everything else goes by message. A read asks the loop to read blocks or to renew a lease, and the loop
  * collects each thread's {@link dev.meander.server.query.ReadLog} at its tick.
