@@ -33,3 +33,11 @@ A search now replies after one read if it has answered any ground, as for [a wat
 ## Test
 
 `NoRoomForRowsScenarioTest`. The same searches are served with the usual timeout, and with the short one if rows have the megabyte.
+
+## It was not all mended
+
+Two tests of that class failed once a server drew one random number fewer. Run with ten seeds, the test of the short timeout failed in eight, and that of many gets in six, both before and after the read path and the blocks were rebuilt. So both had passed by their seed.
+
+- **The gets' refusals were hedges.** A fetch that waited for two reads from the disk was hedged to the other replicas, though the map said that they were no readers. A hedge now needs a reader, and all ten seeds pass.
+- **The short timeout is still open,** in nine seeds of ten. Reads without room are 23 ms apart, so a request that is behind nine others waits for over 200 ms. Starting the next read half a millisecond later, in case it evicted what had just come, changed nothing.
+  The pause could end as soon as whoever waited has used the page. That was not tried.

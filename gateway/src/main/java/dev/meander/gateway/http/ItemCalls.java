@@ -3,7 +3,6 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.ItemKey;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Reading and writing items by name. */
 final class ItemCalls {
@@ -113,11 +113,13 @@ final class ItemCalls {
     /** Those without a key of their own get one from the request's. */
     private static List<WriteFields.Entry> keyed(List<WriteFields.Entry> entries, String key) {
         IntFunction<String> keys = KeyHeader.ofEachWrite(key);
-        return Streams.mapWithIndex(entries.stream(), (entry, position) -> {
+        return IntStream.range(0, entries.size())
+                .mapToObj(position -> {
+                    WriteFields.Entry entry = entries.get(position);
                     Write write = entry.write();
                     return write == null || write.hasKey()
                             ? entry
-                            : new WriteFields.Entry(entry.delete(), write.key(keys.apply((int) position)), null);
+                            : new WriteFields.Entry(entry.delete(), write.key(keys.apply(position)), null);
                 })
                 .toList();
     }
