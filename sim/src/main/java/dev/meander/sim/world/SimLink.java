@@ -11,7 +11,6 @@ import dev.meander.wire.Message;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,8 @@ final class SimLink implements Link {
     @Override
     public void endFlat(ByteBuffer frame) {
         if (!closed && loop.alive()) {
-            byte[] bytes = Arrays.copyOf(frame.array(), frame.position());
+            byte[] bytes = new byte[frame.position()];
+            frame.get(0, bytes);
             Flat flat = Flat.parse(bytes);
             world.count("flat." + flat.getClass().getSimpleName());
             send(bytes, flat.toMessage(), flat);
