@@ -20,6 +20,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.load.SimClient.Result;
 import dev.meander.sim.load.Watcher;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.Fetched;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import dev.meander.testkit.KnownIssue;
 
 /** One read from the disk fills all the memory that the indexes leave, so reads go one at a time, with pauses. */
 class NoRoomForRowsScenarioTest {
