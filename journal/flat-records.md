@@ -73,6 +73,9 @@ What is saved goes into smaller batches, since the loop runs as many rounds as f
 
 ## What is left
 
+Not measured: the records together with the new blocks and Raft's flat messages; patches, adds, imports and recorded layers by themselves; and the cost of converting while a cluster is still at version 4, which the benchmark puts
+at about 1.5 µs a write.
+
 Applying is now almost all misses: about seven in a row down the tree, and six to a home's row. ZGC gets no huge pages on our machine, so each also walks the page tables. Fewer levels would help, and faster code would not.
 
 About a kilobyte a side is still allocated: the envelope and its builders, the names, a home's row with its list of receipts, and the row that a departure copies out. The collector is under 1 µs a server, so we left that.

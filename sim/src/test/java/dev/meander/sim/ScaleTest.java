@@ -42,20 +42,19 @@ class ScaleTest {
     /** Each run also starts clients, loses a zone and a server under load, checks its history and holds a barrier. */
     @Test
     void threeTimesTheServersDoNotCostEachMuchMore() {
-        Meter.Reading small = idle(24);
-        Meter.Reading large = idle(72);
+        List<Meter.Reading> small = run(24);
+List<Meter.Reading> large = run(72);
 
-        assertThat(large.ranges()).isGreaterThan(2 * small.ranges());
-        assertThat(large.meanMessages()).isLessThan(1.5 * small.meanMessages());
-        assertThat(large.meanLinks()).isLessThan(2 * small.meanLinks());
-    }
+String first = "after the restart";
+assertThat(in(large, first).ranges()).isGreaterThan(2 * in(small, first).ranges());
+assertThat(in(large, first).meanLinks()).isLessThan(2 * in(small, first).meanLinks());
+// In that phase the planner is still spreading the preset ranges, which takes a larger cluster longer.
+for (String phase : List.of("under load", "after its return", "after the barrier")) {
+assertThat(in(large, phase).meanMessages()).as(phase).isLessThan(1.2 * in(small, phase).meanMessages()); } }
 
-    private static Meter.Reading idle(int servers) {
-        return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream())).stream()
-                .filter(reading -> reading.phase().equals("after the restart"))
-                .findAny()
-                .orElseThrow();
-    }
+private static List<Meter.Reading> run(int servers) { return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream())); }
+
+private static Meter.Reading in(List<Meter.Reading> readings, String phase) { return readings.stream().filter(reading -> reading.phase().equals(phase)).findAny().orElseThrow(); }
 
     @Test
     void homesThatNeverAskedARangeRefuseItsWritesFiveSecondsAfterItsMajorityIsLost() {
