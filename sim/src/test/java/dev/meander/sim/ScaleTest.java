@@ -43,18 +43,29 @@ class ScaleTest {
     @Test
     void threeTimesTheServersDoNotCostEachMuchMore() {
         List<Meter.Reading> small = run(24);
-List<Meter.Reading> large = run(72);
+        List<Meter.Reading> large = run(72);
 
-String first = "after the restart";
-assertThat(in(large, first).ranges()).isGreaterThan(2 * in(small, first).ranges());
-assertThat(in(large, first).meanLinks()).isLessThan(2 * in(small, first).meanLinks());
-// In that phase the planner is still spreading the preset ranges, which takes a larger cluster longer.
-for (String phase : List.of("under load", "after its return", "after the barrier")) {
-assertThat(in(large, phase).meanMessages()).as(phase).isLessThan(1.2 * in(small, phase).meanMessages()); } }
+        String first = "after the restart";
+        assertThat(in(large, first).ranges()).isGreaterThan(2 * in(small, first).ranges());
+        assertThat(in(large, first).meanLinks()).isLessThan(2 * in(small, first).meanLinks());
+        // In that phase the planner is still spreading the preset ranges, which takes a larger cluster longer.
+        for (String phase : List.of("under load", "after its return", "after the barrier")) {
+            assertThat(in(large, phase).meanMessages())
+                    .as(phase)
+                    .isLessThan(1.2 * in(small, phase).meanMessages());
+        }
+    }
 
-private static List<Meter.Reading> run(int servers) { return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream())); }
+    private static List<Meter.Reading> run(int servers) {
+        return Scale.run(servers, 5 * servers, 10, new PrintStream(OutputStream.nullOutputStream()));
+    }
 
-private static Meter.Reading in(List<Meter.Reading> readings, String phase) { return readings.stream().filter(reading -> reading.phase().equals(phase)).findAny().orElseThrow(); }
+    private static Meter.Reading in(List<Meter.Reading> readings, String phase) {
+        return readings.stream()
+                .filter(reading -> reading.phase().equals(phase))
+                .findAny()
+                .orElseThrow();
+    }
 
     @Test
     void homesThatNeverAskedARangeRefuseItsWritesFiveSecondsAfterItsMajorityIsLost() {
