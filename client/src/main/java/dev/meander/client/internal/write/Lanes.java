@@ -150,12 +150,15 @@ final class Lanes {
     /** In an overload, refuses the single writes that have waited for room for more than a short time. */
     void shedOverload(long now) {
         List<Lane> full = waiting.stream().filter(lane -> lane.full).toList();
-        if (cluster.overload.shedsWrites(
-                        full.stream().mapToInt(lane -> lane.singles.size()).sum(), now)
-                || now < refusingUntilNanos) {
+        boolean overloaded = cluster.overload.shedsWrites(
+                full.stream().mapToInt(lane -> lane.singles.size()).sum(), now);
+        if (overloaded || now < refusingUntilNanos) {
             for (Lane lane : full) {
                 while (!lane.singles.isEmpty() && now - lane.singles.first().waitingSinceNanos > SHED_NANOS) {
-                    cluster.overload.shed(now);
+                    // One home's refusals say nothing of reads.
+                    if (overloaded) {
+                        cluster.overload.shed(now);
+                    }
                     owner.refuse(lane.singles.remove(), SHED);
                 }
             }
