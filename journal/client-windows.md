@@ -62,7 +62,7 @@ With windows alone, two thirds of all messages were still pings: probes of slow 
 - **Waiting reads woke once a second,** and so 500 of them left in one pass, which held new reads up for 130 ms.
 
 - **279 calls failed after a pause of 2 s.** The first guess was that servers took the backlog for a crowd. That can fail reads, which now wait out such refusals for 4 s after a server's return, but it was not the cause.
-  A home had refused two writes, waiting writes were shed for that, and shedding them marked the whole thread as overloaded, which shed 273 reads. It no longer does. The home's own refusals remain possible.
+  A home had refused two writes, waiting writes were shed for that, and shedding them marked the whole thread as overloaded, which shed 273 reads. It no longer does, and the same run fails 6 writes. The home's own refusals remain possible.
 - **The scenes lost their price for a search** when replies began to carry rows in groups, and servers seemed half as fast again. It is back.
 
 With a later build, while that price was missing, nothing failed in a pause of 2 s or a restart of all, and calls failed for 1 s after a pause of 8 s. Three and five times 6,000 gave 8,391 + 2,264 and 8,375 + 2,774, with a p99 of 110 and 127 ms.
