@@ -100,7 +100,7 @@ final class HomeLeader {
         this.holdChanges = replica.holdChanges();
         this.inheritedIndex = leadership.lastIndex();
         this.receipts = new ReceiptRoom(state.ledger(), ground.room, services.counters());
-        this.keyed = new KeyedWrites(this, keyRoom);
+        this.keyed = new KeyedWrites(services, this::state, keyRoom);
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

@@ -5,12 +5,12 @@ import static dev.meander.server.base.Counters.Event.MOVES_ACROSS_RANGES;
 import static dev.meander.server.base.Counters.Event.WRITES_ITEM_BUSY;
 import static dev.meander.server.base.Counters.Event.WRITES_REPEATED;
 import static dev.meander.server.home.write.HomeLeader.failed;
+import static dev.meander.server.home.write.WriteRules.TOO_MANY_FIELDS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
-import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
@@ -43,10 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ItemWrite implements GroundCaller.Sender {
     private static final int MAX_QUEUED_PER_NAME = 1000;
-
-    static final Failure TOO_MANY_FIELDS = Wire.failure(
-            Failure.Code.TOO_LARGE,
-            "the patch would leave the item with more than " + Attributes.MAX_FIELDS + " fields");
 
     private final HomeLeader home;
     final ItemName name;

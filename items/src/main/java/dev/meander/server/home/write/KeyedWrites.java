@@ -2,11 +2,11 @@ package dev.meander.server.home.write;
 
 import static dev.meander.server.base.Counters.Event.WRITES_KEYS_FULL;
 import static dev.meander.server.base.Counters.Event.WRITES_REPLAYED;
-import static dev.meander.server.home.write.HomeLeader.failed;
 
 import dev.meander.protocol.Clocks;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
+import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.HomeState;
@@ -17,6 +17,7 @@ import dev.meander.wire.HomeBatch;
 import dev.meander.wire.Write;
 import dev.meander.wire.WriteResult;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,25 +52,31 @@ final class KeyedWrites {
             "a recovery may have lost the outcome of an earlier request with its key, so it was not made now; read the item,"
                     + " and write it without a key, with a condition"));
 
-    private final HomeLeader home;
+    private final Services services;
+    private final Supplier<HomeState> state;
     private final KeyRoom room;
 
     /** The last that it has proposed. */
     private int proposedPeriod;
 
-    KeyedWrites(HomeLeader home, KeyRoom room) {
-        this.home = home;
+    KeyedWrites(Services services, Supplier<HomeState> state, KeyRoom room) {
+        this.services = services;
+        this.state = state;
         this.room = room;
+    }
+
+    private static WriteResult failed(Failure failure) {
+        return WriteResult.newBuilder().setFailure(failure).build();
     }
 
     /** The answer to a write whose turn has come, or null if it is to be logged. */
     @Nullable
     WriteResult settle(Write write, HomeRow row) {
         // The client's own retry is answered from its stamp's receipt, and is no replay to its caller.
-        if (write.getKeyDigest().isEmpty() || home.state().isRepeat(row, write.getClient(), write.getStamp())) {
+        if (write.getKeyDigest().isEmpty() || state.get().isRepeat(row, write.getClient(), write.getStamp())) {
             return null;
         }
-        KeyReceipts keys = home.state().keys();
+        KeyReceipts keys = state.get().keys();
         if (!keys.isLoaded()) {
             return LOADING;
         }
@@ -83,10 +90,10 @@ final class KeyedWrites {
         if (receipt.isUndone()) {
             return IN_DOUBT;
         }
-        home.services.counters().count(WRITES_REPLAYED);
+        services.counters().count(WRITES_REPLAYED);
         WriteResult first = receipt.hadTooManyFields()
                 ? WriteResult.newBuilder()
-                        .setFailure(ItemWrite.TOO_MANY_FIELDS)
+                        .setFailure(WriteRules.TOO_MANY_FIELDS)
                         .setExisted(true)
                         .build()
                 : HomeState.result(receipt.outcome());
@@ -97,26 +104,26 @@ final class KeyedWrites {
     @Nullable
     Failure reserve(String layer, Set<String> granted, Write write, HomeRow row) {
         return write.getKeyDigest().isEmpty()
-                        || home.state().isRepeat(row, write.getClient(), write.getStamp())
+                        || state.get().isRepeat(row, write.getClient(), write.getStamp())
                         || room.take(layer, granted, KeyReceipt.bytesFor(write))
                 ? null
                 : Overload.refuse(
-                        home.services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");
+                        services.counters(), WRITES_KEYS_FULL, "the server has no room for more request keys");
     }
 
     /** Whether the next period is to be logged. */
     boolean isPeriodOver() {
-        KeyReceipts keys = home.state().keys();
-        return keys.notePeriod(home.services.loop().nanos()) >= KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
+        KeyReceipts keys = state.get().keys();
+        return keys.notePeriod(services.loop().nanos()) >= KeyReceipts.PERIOD_NANOS * Clocks.DRIFT
                 && proposedPeriod <= keys.period();
     }
 
     void addTo(HomeBatch.Builder batch) {
         if (isPeriodOver()) {
-            proposedPeriod = home.state().keys().period() + 1;
+            proposedPeriod = state.get().keys().period() + 1;
             long kept = 1
                     + SPARE_PERIODS
-                    + Math.ceilDiv(home.services.settings().nanos(Setting.KEYS_RETENTION_MS), KeyReceipts.PERIOD_NANOS);
+                    + Math.ceilDiv(services.settings().nanos(Setting.KEYS_RETENTION_MS), KeyReceipts.PERIOD_NANOS);
             batch.getKeyPeriodsBuilder().setPeriod(proposedPeriod).setForgotten((int)
                     Math.max(0, proposedPeriod + 1 - kept));
         }

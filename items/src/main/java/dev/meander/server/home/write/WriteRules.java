@@ -5,11 +5,17 @@ import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.RequestLimits;
+import dev.meander.protocol.Wire;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
 
 /** What a client's write must look like, whatever the state of its item. */
 final class WriteRules {
     static final String NAME_RULE = "a layer is 1 to 128 bytes of UTF-8, and an id 1 to 512";
+
+    static final Failure TOO_MANY_FIELDS = Wire.failure(
+            Failure.Code.TOO_LARGE,
+            "the patch would leave the item with more than " + Attributes.MAX_FIELDS + " fields");
 
     private WriteRules() {}
 
