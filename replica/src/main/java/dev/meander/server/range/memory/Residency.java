@@ -39,12 +39,6 @@ public final class Residency implements ReplicaHost.Memory {
     /** Whoever waits for a range asks for it at every tick. After this long, nothing is evicted for its sake. */
     private static final long WANTED_NANOS = 1_000_000_000L;
 
-    /** The longest that loading gives way to elections at a start. Some ranges may have no majority. */
-    private static final long ELECTING_NANOS = 5_000_000_000L;
-
-    /** What the loop and the compilers need meanwhile. */
-    private static final int CORES_FOR_ELECTING = 2;
-
     private static final double FILL_TO = 0.8;
 
     /** Leaves room for the estimates to be wrong, or ranges would be loaded and cut up in turn. */
@@ -81,11 +75,6 @@ public final class Residency implements ReplicaHost.Memory {
     private final List<Runnable> listeners = new ArrayList<>();
     private boolean importing;
     private boolean starting = true;
-
-    /** Whether a start is still waiting for its disk to be confirmed and for its ranges' leaders. */
-    private boolean electing = true;
-
-    private final long startNanos;
     private int reads;
 
     /** How many of an import's ranges are loaded at once while nobody waits for them. */
@@ -102,7 +91,6 @@ public final class Residency implements ReplicaHost.Memory {
         this.persistence = persistence;
 
         this.disk = disk;
-        this.startNanos = services.loop().nanos();
         this.budget = new RowBudget(services, table, persistence, this::resumeReads);
         this.sweeps = new HomeSweeps(services.loop(), table, persistence);
         this.forLogs = new PartialReads(services, disk, persistence.work, budget, 0);
@@ -278,15 +266,12 @@ public final class Residency implements ReplicaHost.Memory {
                 indexBytes + budget.taken(),
                 indexBytes + (long) ((wholeBytes + logBytes) / ALL_FIT_IN),
                 services.settings().memoryBytes());
-        electing = electing
-                && nowNanos - startNanos < ELECTING_NANOS
-                && table.all().stream().anyMatch(replica -> replica.raft().leader() == 0);
         startReads();
         if (!importing) {
             imported.values().removeIf(nanos -> nowNanos - nanos > IMPORT_TAIL_NANOS);
         }
         fill();
-        starting &= electing || reads > 0 || !wanted.isEmpty();
+        starting &= reads > 0 || !wanted.isEmpty();
         leftOnDisk.removeIf(replica -> replica.state().resident());
         readsForImport = leftOnDisk.isEmpty() ? 1 : readsForImport;
         if (allFit && (starting || leftOnDisk.stream().anyMatch(this::isAwaited))) {
@@ -320,8 +305,7 @@ public final class Residency implements ReplicaHost.Memory {
 
     /** More readers than cores would only starve the loop, which has elections to hold meanwhile. */
     private int mostReads() {
-        int cores = services.loop().processors() - (electing ? CORES_FOR_ELECTING : 0);
-        return starting ? Math.clamp(cores, 0, Disk.MOST_READS) : MAX_READS;
+        return starting ? Math.min(services.loop().processors(), Disk.MOST_READS) : MAX_READS;
     }
 
     private void resumeReads() {
@@ -331,7 +315,7 @@ public final class Residency implements ReplicaHost.Memory {
     }
 
     private void startReads() {
-        while (reads < Math.max(mostReads(), electing ? 0 : readsForImport) && !wanted.isEmpty()) {
+        while (reads < Math.max(mostReads(), readsForImport) && !wanted.isEmpty()) {
             Replica replica = wanted.getFirst();
             if (replica.state().resident()
                     || replica.status == Replica.Status.REMOVED
