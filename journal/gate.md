@@ -56,4 +56,22 @@ We meant to delete `Admission` too, and let one self-clocked window bound each q
 half second. The least must be about 700 for disks that take 250 ms a sync (`MassExpiryScenarioTest`), and under 400 to keep an overloaded range's writes within 2 s (`GoodputScenarioTest`). Telling slowness from queueing needs the receiver's word, and
 [credits from the receiver lost](admission.md#credits-from-the-receiver-lost) before. The gate sees only its own thread, so a slow range or disk still needs a rule of its own.
 
-One refusal did go. A write that is in doubt is sent again, and its home refused that repeat if the ground was behind, though it needs only its receipt. In `StormScenarioTest`, 305 saved writes ended in doubt that way, and now none does.
+One refusal did go. A write that is in doubt is sent again, and its home refused that repeat if the ground was behind, though it needs only its receipt. `SharedRequestScenarioTest` has the case.
+
+`ImportPace` stays too. On 24 real machines it held an import to a tenth of their speed. Printing it on three small servers suggests why. While a server is [nearly starved](stragglers.md), every tick of 20 ms takes 30% off the rate, so half a second of that took it from 22 MB a second
+to its least. The importer waits for its slowest server, and among 24 one may always be in that state. One cut for each spell has not been tried.
+
+## The known issues
+
+| Issue | With the gate and the client's windows |
+|---|---|
+| A crowd's searches fail calm ones of the same range | Ended for callers on other connections: turns go by link |
+| One caller's grids delay another's searches in the server | Ended likewise. Streams still delay the other callers of their gateway. |
+| Searches fail while an import's ranges are loaded on full processors | Its test still fails |
+| A restart of full servers | Its test still fails: ranges take over 10 s to load there. [Electing first](restarts.md#electing-before-loading) lost. |
+| A zone is lost while the others are short of processors | Its test still fails. Nothing else was tried. |
+| A surge onto starved hosts | Its test still fails. Nothing else was tried. |
+| Gossip after an overload of hundreds of servers | Not tried. It is peers' work, which the gate does not limit. |
+| Writes wait up to 6 s as an overload begins | `Admission` is unchanged. A batch's writes [end in doubt less often](bugs/batches-for-slow-ground-ended-in-doubt.md). |
+
+Of "late is not broken", the server has only one new rule: it passes on no client's call while its own gate is refusing. Elections, dropped readers and stepping aside are as they were.

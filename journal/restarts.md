@@ -133,6 +133,23 @@ Two more were tried on all three servers, in turns, twice each:
 
 Before any search is answered, 7 to 10 s pass on one core: 3 to start, and the rest to confirm the disks and elect, all in code that has never run. So on such a machine the target of 10 s is out of reach whatever the data.
 
+## Electing before loading
+
+For 0.7.0, with the gate and the client's windows. Three servers have 1.5 million items and a core each, which they take for two. Twelve clients offer 20,000 calls a second, and all servers are killed and started a second later.
+The variants ran in turns, twice each, for 27 s, on a busy machine. Times are from the start of the slowest process. No checked answer was wrong.
+
+| | Disks confirmed, s | Ready, s | A tenth of the calls succeed from second | Calls that succeeded, of 540,000 |
+|---|---|---|---|---|
+| Loading from the first moment | 8.3; 5.6 | 13.1; 12.1 | 14; 13 | 119,000; 180,000 |
+| No loading until the ranges have leaders, for 5 s at most | 5.7; 4.6 | 18.2; 14.6 | 16; 15 | 111,000; 135,000 |
+| That, and hot methods wait unprofiled while the optimizing compiler is behind (`Tier3DelayOn=1`) | 5.5; 4.7 | 22.3; 14.8 | 17; 16 | 96,000; 103,000 |
+
+**Both lost, and neither was kept.** Confirming came sooner, but it was not what calls waited for. Our guess is that a replica needs its rows to apply the log that it has replayed, so that loading cannot come last. In the simulator, whose work takes no time, the disks are confirmed after 0.15 s
+and all ranges are led after 1.4 s. So nearly all of a real start is processor time, and its order matters little.
+
+The compilers took 35% of the cores throughout, and the cold servers answered only 50 to 85% of the load in seconds 20 to 25. **So the restart is not shortened.** We did not build a warm-up from made-up calls: it would need the same cores, which are never idle here.
+What is left is to do less: load blocks without rebuilding them, and keep compiled code between starts.
+
 ## One server restarts
 
 A restarted server got its full share of reads at its first ping, and each of them waited for a hedge. Now it gets none while it loads or catches up. For 20 s more it gets copies, whose replies are dropped,
