@@ -28,6 +28,12 @@ final class Lanes {
     private static final int FLOOD_WRITES = 32_768;
 
     private static final long REFUSING_NANOS = 500_000_000;
+    /** Shedding that a home has set off goes on for about this long by itself. */
+    private static final long CAUSE_NANOS = 2_000_000_000L;
+
+    /** A write that has been turned away is not sent again with less time, since its caller would then be left in doubt. */
+    private static final long LAST_TRY_NANOS = 50_000_000;
+
     private static final long SHED_NANOS = 100_000_000;
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
@@ -94,6 +100,9 @@ final class Lanes {
     private final Set<Lane> waiting = new LinkedHashSet<>();
     private long refusingUntilNanos = Long.MIN_VALUE;
 
+    /** The latest. While it is recent, the writes that are shed give it as their cause. */
+    private Failure homesRefusal = SHED;
+
     Lanes(Cluster cluster, WriteSender sender, Owner owner, long timeoutNanos) {
         this.timeoutNanos = timeoutNanos;
         this.cluster = cluster;
@@ -143,7 +152,8 @@ final class Lanes {
     }
 
     /** A home refuses single writes only in an overload, so that need not be found out here. */
-    void refusedByHome(long now) {
+    void refusedByHome(Failure why, long now) {
+        homesRefusal = why;
         refusingUntilNanos = now + REFUSING_NANOS;
     }
 
@@ -159,7 +169,7 @@ final class Lanes {
                     if (overloaded) {
                         cluster.overload.shed(now);
                     }
-                    owner.refuse(lane.singles.remove(), SHED);
+                    owner.refuse(lane.singles.remove(), now < refusingUntilNanos + CAUSE_NANOS ? homesRefusal : SHED);
                 }
             }
         }
@@ -247,7 +257,8 @@ final class Lanes {
                     || pending.isAbandoned(peer.clusterVersion)
                     || !route.span().contains(pending.homeKey())) {
                 owner.reconsider(pending);
-            } else if (peer.equals(pending.heldBy)) {
+            } else if (peer.equals(pending.heldBy)
+                    || (pending.resent && !pending.inDoubt && pending.deadlineNanos - now < LAST_TRY_NANOS)) {
                 owner.delay(pending);
             } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
                 // It would most likely end in doubt, and hold up those that have the time.

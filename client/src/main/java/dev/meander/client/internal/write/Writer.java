@@ -375,7 +375,7 @@ public final class Writer implements Lanes.Owner {
                     if (pending.caller.isBulk()) {
                         resend(pending);
                     } else {
-                        lanes.refusedByHome(cluster.loop.nanos());
+                        lanes.refusedByHome(failure, cluster.loop.nanos());
                         refuse(pending, failure);
                     }
                 }
