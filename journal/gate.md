@@ -36,6 +36,50 @@ The package `gate` has the rules. These were the choices:
 | A pass begins writes for 2 ms at most | Beginning a write is about a tenth of its cost, and the rest comes back as peers' work, which cannot be refused. So this bounds a pass at about 20 ms, with no controller. |
 | Refusals use none of the slice, and nothing is refused before a slice has passed it over | By reasoning: on a machine whose passes take over 50 ms, everything would otherwise be too old at its first turn. `EntranceTest` has the case. |
 
+## The client shed calls that slowed servers could carry
+
+With the client's first windows, `SharedOverloadScenarioTest` lost 1,150 calls that 0.6.0 had served. All were shed by clients, which took a few calls waiting for one slowed server for an overload.
+
+| The wait that a window aims at | An overload needs a backlog of half a second's answers | Failed calls | Search p99 at five times capacity, in `OverloadScenarioTest` |
+|---|---|---|---|
+| 15 ms | no | 1,150 | |
+| **15 ms** | **yes** | 148 | Under 100 ms |
+| 18 ms | yes | 39 | 120 ms |
+| 20; 22; 25 ms | yes | 0 | 157; 167; 179 ms |
+
+Each is one seed. **No setting passes both tests,** so the first still fails. A slow server needs a longer queue to stay busy, and no constant suits both. Left to try: a reply counts only the wait beyond the pass in which its request was read.
+The runs on real processes below and in [the restart's trial](restarts.md#electing-before-loading) came before the rule about the backlog.
+
+## On real processes
+
+Three servers with a core each, 1.5 million items, and twelve **clients of 0.6.0** on five more cores of a busy machine. It is one run, whose steps of 8 to 12 s followed each other. None of 12,706 checked answers was wrong, and no server ended.
+
+| Offered a second | Goodput | Searches; writes that the servers did | Readers dropped |
+|---|---|---|---|
+| 25,000, about the capacity | 24,500 | 19,600; 5,300 | 0 |
+| 40,000 | 24,700 | 17,300; 8,300 | 0 |
+| 75,000 | 26,700 | 22,400; 11,600 | 66 |
+| 125,000 | 16,800 | 21,100; 2,900 | 39 |
+| Then 12,000 | 9,200, and still failing after 8 s | 10,800; 5,300 | 22 |
+| 16,000, after a pause of all for 8 s | 11,600, and still failing after 12 s | 15,300; 3,400 | 0 |
+
+0.6.0's servers kept 660 of 150,000 in a like scene, but they were colder and had another collector, so that is no fair pair. A run of 0.6.0 in this very scene lost two of its three load processes, and gave no figures.
+
+**So the gate holds goodput up to three times capacity against such clients, and not at five.** Nor does it keep all leases. It bounds what is begun in a pass, but not what is read: each link may bring half a megabyte, and one request a thousand writes.
+The next step is to stop reading a link whose requests are being refused. Writes also gain on reads where they share a core, since each thread has its own gate. The gate's gain by itself, in turns with 0.6.0, was not measured, and neither were more than three servers.
+
+### One grant floods
+
+Three servers on four cores, two gateways of two cores, TLS and 600,000 items. One grant has 64 callers that search the world, and another has one with small searches. Medians and p99 of the latter, in ms, in two rounds:
+
+| The flood | Through its gateway | Through the other |
+|---|---|---|
+| None | 1.8, 2.1; 6.9, 7.1 | |
+| 5,700 searches a second that match nothing | 2.7, 1.7; 14, 19 | 2.6, 1.8; 15, 9.4 |
+| 2,000 a second, of 1,000 items each | **23, 22; 42, 46** | 2.2, 1.8; 12, 9.9 |
+
+The aim was twice the calm p99. The servers about meet it. A gateway that is busy writing answers does not, since its threads have no turns by grant. 0.6.0 was not run in this scene.
+
 ## Limits for a grant
 
 They are for the whole cluster, though calls fall on servers and gateways in any proportion.

@@ -5,7 +5,7 @@
  * and leaders are lost, nothing succeeds, and clients send still more. Nor may it spend its time on answers that nobody awaits.
  *
  * <p><b>The invariant.</b> In each pass of a thread, all that peers have sent is dealt with, and clients get one bounded
- * slice. So a peer waits for a pass, however much clients send. What does not fit waits here, where its wait is known, and not in a
+ * slice. So a peer waits for one pass, which grows with what clients send only by the reading and refusing of it. What does not fit waits here, where its wait is known, and not in a
  * socket, where it is not.
  *
  * <ol>

@@ -2,7 +2,8 @@ package dev.meander.client.internal.routing;
 
 /**
  * Tells an overload from a burst or a failure, by the calls that wait for room in a {@link Window}. Only in an overload does
- * their number not fall for seconds on end, though servers are answering. It is over once no call has had to be shed for a while.
+ * their number not fall for seconds on end, though servers are answering, and reach half a second's answers. A few calls
+ * that wait for one slowed server are no overload. It is over once no call has had to be shed for a while.
  */
 public final class OverloadDetector {
     private static final long PERIOD_NANOS = 1_000_000_000;
@@ -20,14 +21,14 @@ public final class OverloadDetector {
     private int writes;
     private int waitingBefore;
     private int waitingEarlier;
-    private boolean answered;
+    private int answered;
     private long excusedUntilNanos = Long.MIN_VALUE;
     private int backedUpPeriods;
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
     /** A server has answered a call, if only to say that it is busy. */
     public void answered() {
-        answered = true;
+        answered++;
     }
 
     /** A server has just come back, so the backlog may be that of its absence. */
@@ -55,14 +56,14 @@ public final class OverloadDetector {
         int waiting = reads + writes;
         if (now >= periodEndNanos) {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
-            backedUpPeriods = watched && answered && !isCatchingUp(now) && waiting > 0 ? backedUpPeriods + 1 : 0;
-            if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier) {
+            backedUpPeriods = watched && answered > 0 && !isCatchingUp(now) && waiting > 0 ? backedUpPeriods + 1 : 0;
+            if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier && 2L * waiting >= answered) {
                 shed(now);
             }
             waitingEarlier = waitingBefore;
             periodEndNanos = now + PERIOD_NANOS;
             waitingBefore = waiting;
-            answered = false;
+            answered = 0;
         }
         return now < overloadedUntilNanos;
     }

@@ -31,9 +31,6 @@ final class Lanes {
     /** Shedding that a home has set off goes on for about this long by itself. */
     private static final long CAUSE_NANOS = 2_000_000_000L;
 
-    /** A write that has been turned away is not sent again with less time, since its caller would then be left in doubt. */
-    private static final long LAST_TRY_NANOS = 50_000_000;
-
     private static final long SHED_NANOS = 100_000_000;
     private static final Failure SHED =
             Wire.failure(Failure.Code.OVERLOADED, "the servers are given more writes than they can save");
@@ -257,8 +254,7 @@ final class Lanes {
                     || pending.isAbandoned(peer.clusterVersion)
                     || !route.span().contains(pending.homeKey())) {
                 owner.reconsider(pending);
-            } else if (peer.equals(pending.heldBy)
-                    || (pending.resent && !pending.inDoubt && pending.deadlineNanos - now < LAST_TRY_NANOS)) {
+            } else if (peer.equals(pending.heldBy)) {
                 owner.delay(pending);
             } else if (!pending.inDoubt && !mayAwaitLoading(pending, now) && peer.isLoading()) {
                 // It would most likely end in doubt, and hold up those that have the time.
