@@ -156,6 +156,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A write in doubt came after the same client's drop](a-write-in-doubt-outlives-a-drop.md)
 - [The restart of a zone failed the searches that were running](a-zones-restart-failed-streams.md)
 - [The feed of an area missed a drop](an-areas-feed-missed-a-drop.md)
+- [A search's error did not say that a server waits for `vouch`](an-error-lacked-the-remedy.md)
 - [An asynchronous put saved what its array held later](an-asynchronous-put-shared-its-array.md)
 - [A server that was just emptied still counts after a loss of power](an-emptied-server-still-counts.md)
 - [A remnant counted as a copy of keys that it lacked](an-empty-remnant-counts-as-a-copy.md)

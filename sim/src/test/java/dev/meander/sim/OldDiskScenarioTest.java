@@ -200,7 +200,10 @@ class OldDiskScenarioTest {
         stage.world.runFor(30 * SECONDS);
         back.start();
         stage.world.runFor(10 * SECONDS);
-        assertThat(search().error()).hasMessageContainingAll("waits for " + dead, "meander vouch " + back);
+        // Most of those that follow the first give up after one replica.
+        for (int i = 0; i < 30; i++) {
+            assertThat(search().error()).hasMessageContainingAll("waits for " + dead, "meander vouch " + back);
+        }
 
         Vouches.give(stage.cluster, back);
         awaitItems(1);

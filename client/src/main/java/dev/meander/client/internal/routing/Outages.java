@@ -28,6 +28,7 @@ public final class Outages {
         long sinceNanos;
         long lastNanos;
         long nextTryNanos = Long.MIN_VALUE;
+        String refusal = "";
     }
 
     private final Map<Span, Outage> outages = new LinkedHashMap<>();
@@ -80,6 +81,20 @@ public final class Outages {
             outage.nextTryNanos = now + (loading ? LOADING_GAP_NANOS : gap);
         }
         return due;
+    }
+
+    /** Keeps a replica's reason for the reads that give up without asking it. It may say what the operator must do. */
+    public void refused(Span span, String reason) {
+        Outage outage = outages.get(span);
+        if (outage != null) {
+            outage.refusal = reason;
+        }
+    }
+
+    /** Empty if no replica has refused during the span's outage. */
+    public String lastRefusal(Span span) {
+        Outage outage = outages.get(span);
+        return outage == null ? "" : outage.refusal;
     }
 
     public void served(Span span) {
