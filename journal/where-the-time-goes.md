@@ -68,3 +68,20 @@ in the disk's share, which fell to 0.11 at twice the load. The loop waited for a
 4. **The import waits.** Nothing was near full, and all loaders ended together. It is the pace that holds them, as [guessed before](full-size-run.md#the-import-1), though this run does not show which server sets it.
 
 We had expected the disk to show in a write's time, and it hardly does.
+
+## The first rebuilt parts, on one machine
+
+The busy scene has three servers of six cores, 6 million items and the peak mix. 6b13fc5f has the flat blocks, the flat frames for searches, the gate and the flat records of writes, but not yet the clients' windows.
+It took turns with 0.6.0 on an idle machine of 32 cores. Each cell has the three runs. No checked answer was wrong.
+
+| Operations a second | Build | Failed | Server µs | Client µs | Query p99, ms | Write p50, ms |
+|---|---|---|---|---|---|---|
+| 108,000 | 0.6.0 | 0 | 121, 117, 112 | 60, 63, 61 | 4.3, 2.4, 2.5 | 22, 14, 31 |
+| | 6b13fc5f | 0 | 107, 109, 100 | 62, 62, 61 | 1.8, 2.1, 1.9 | 10, 13, 22 |
+| 180,000 | 0.6.0 | 0 | 81, 84, 82 | 42, 43, 43 | 9.6, 6.3, 5.3 | 44, 45, 35 |
+| | 6b13fc5f | 0 | 76, 76, 75 | 41, 42, 41 | 3.8, 3.8, 3.8 | 22, 22, 19 |
+| 260,000 | 0.6.0 | 187,066; 74,084; 56,980 | 66, 65, 65 | 37, 36, 35 | The timeout | 133, 120, 113 |
+| | 6b13fc5f | 0 | 61, 61, 61 | 33, 33, 34 | 11.5, 11.5, 23.4 | 72, 80, 79 |
+
+We had expected the parts' own gains to add up to about a third of the servers' CPU. They came to 7%. A profile of the client in this shape has over half of its time in the kernel, in sending, sleeping and waking.
+The servers have not been profiled in this shape yet, and that comes next.
