@@ -124,13 +124,27 @@ final class Follower {
         long synced = synced();
         if (owesCommit || (owesAcknowledgement && (synced == matched || synced > acknowledged))) {
             owesCommit = false;
-            acknowledged = synced;
-            owesAcknowledgement = synced < matched;
-            Message reply = outbox.message(RaftMessage.Type.APPEND_REPLY, leader);
-            acknowledge(reply);
-            reply.commit = log.commit();
-            output.send(reply);
+            output.send(appendReply(synced));
         }
+        // With an offer it needs a turn after the sync anyway, and can then say that it has committed too.
+        if (owesAcknowledgement && offers.isEmpty() && !output.isWithholding()) {
+            output.sendOnceSynced(appendReply(matched));
+        }
+    }
+
+    /** Whether it has something to do as soon as more is synced. */
+    boolean awaitsSync() {
+        return owesAcknowledgement || !offers.isEmpty();
+    }
+
+    private Message appendReply(long synced) {
+        acknowledged = Math.max(acknowledged, synced);
+        owesAcknowledgement = acknowledged < matched;
+        Message reply = outbox.message(RaftMessage.Type.APPEND_REPLY, leader);
+        reply.hint = matched;
+        reply.index = synced;
+        reply.commit = log.commit();
+        return reply;
     }
 
     private void acknowledge(Message reply) {

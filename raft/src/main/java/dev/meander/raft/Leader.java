@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
     static final long MAX_APPEND_BYTES = 1 << 20;
 
+    /** Some twenty writes. */
+    private static final long UNTOLD_BYTES = 6 << 10;
+
     private final long self;
     private final Log log;
     private final Ledger ledger;
@@ -25,8 +28,13 @@ final class Leader {
     private Offers offers = Offers.NONE;
     /** The end of the log at the last tick. No entry waits longer than that for the leader's own sync. */
     private long lastAtTick;
-    /** The highest index that any follower has been told that its own sync commits. */
+    /** The highest index that any follower has been told, or will be once it is synced here, that its own sync commits. */
     private long offered;
+
+    private long noticesUpTo = Long.MAX_VALUE;
+
+    /** Notices that nobody waits for are written once a tick. */
+    private boolean noticesDue;
 
     private long round;
     private long confirmed;
@@ -144,6 +152,7 @@ final class Leader {
         for (Progress follower : followers) {
             follower.heartbeatDue = true;
         }
+        noticesDue = true;
         handOverDue = true;
         if (successor != null && tick >= transferDeadline) {
             successor = null;
@@ -175,8 +184,12 @@ final class Leader {
         this.offers = offers;
     }
 
+    void setNoticesUpTo(long index) {
+        noticesUpTo = Math.max(index, termStart);
+    }
+
     long offered() {
-        return offered;
+        return Math.min(offered, ledger.durable());
     }
 
     void onReply(Message reply) {
@@ -240,16 +253,11 @@ final class Leader {
                 sendEntries(follower, sendable, output);
             }
             boolean streaming = !follower.probing() && follower.previous() >= log.base();
-            if (offers == Offers.AFTER_ENTRIES
-                    && streaming
-                    && offerable(follower, follower.previous()) > Math.max(follower.offered, log.commit())) {
-                output.send(withOffer(messageTo(follower, RaftMessage.Type.APPEND), follower, follower.previous()));
+            if (offers == Offers.AFTER_ENTRIES && streaming) {
+                offerWhatIsSent(follower, output);
             }
             boolean owesCommit = Math.max(follower.commitSent, follower.commit) < log.commit();
-            // One that has synced and not committed has missed the other follower's word.
-            boolean commitsItself =
-                    syncFirst && follower.offered >= log.commit() && !(follower.match() >= log.commit() && isGated());
-            boolean awaitsCommit = owesCommit && !commitsItself;
+            boolean awaitsCommit = owesCommit && !commitsItself(follower);
             if (follower.heartbeatDue || follower.roundSent < round) {
                 Message heartbeat = messageTo(follower, RaftMessage.Type.HEARTBEAT);
                 heartbeat.round = round;
@@ -257,12 +265,13 @@ final class Leader {
                 output.send(heartbeat);
                 follower.heartbeatDue = false;
                 follower.roundSent = round;
-            } else if (owesCommit && streaming) {
+            } else if (owesCommit && streaming && (noticesDue || (awaitsCommit && follower.commitSent < noticesUpTo))) {
                 Message notice = messageTo(follower, RaftMessage.Type.APPEND);
                 notice.unhurried = !awaitsCommit;
                 output.send(notice);
             }
         }
+        noticesDue = false;
         if (successor != null && handOverDue && successor.match() == log.last()) {
             handOverDue = false;
             finished |= retiring;
@@ -272,8 +281,38 @@ final class Leader {
         }
     }
 
+    /** Whether it has something to do as soon as more is synced. */
+    boolean awaitsSync() {
+        for (Progress follower : followers) {
+            if (follower.match() > log.commit()) {
+                return true;
+            }
+        }
+        return offers == Offers.WITH_ENTRIES || log.quorum().isMadeBy(self, self);
+    }
+
+    private void offerWhatIsSent(Progress follower, Output output) {
+        long sent = follower.previous();
+        if (sent > Math.max(follower.offered, log.commit()) && mayOffer(follower, sent)) {
+            Message offer = withOffer(messageTo(follower, RaftMessage.Type.APPEND), follower, sent);
+            if (sent <= ledger.durable()) {
+                output.send(offer);
+            } else {
+                output.sendOnceSynced(offer);
+            }
+        }
+    }
+
+    /** Whether an offer has left that covers all that is committed, so that a notice would come no sooner. */
+    private boolean commitsItself(Progress follower) {
+        boolean hasSynced = follower.match() >= log.commit();
+        // Behind a gate, one that has synced and not committed has missed the other follower's word.
+        return Math.min(follower.offered, ledger.durable()) >= log.commit()
+                && (hasSynced ? !isGated() : offers == Offers.WITH_ENTRIES);
+    }
+
     private void sendEntries(Progress follower, long last, Output output) {
-        Message append = messageTo(follower, RaftMessage.Type.APPEND);
+        Message append = messageTo(follower, RaftMessage.Type.APPEND, commitForAppend(follower));
         long after = follower.previous();
         long index = after;
         do {
@@ -281,19 +320,17 @@ final class Leader {
         } while (index < last && log.bytes(after, index + 1) <= MAX_APPEND_BYTES);
         append.entries = log.between(after, index);
         follower.sent(index, log.bytes(after, index));
-        output.send(withOffer(append, follower, index));
+        long synced = Math.min(index, ledger.durable());
+        output.send(withOffer(append, follower, mayOffer(follower, synced) ? synced : 0));
     }
 
-    /** How much of the log up to {@code sent} the follower's own sync would commit, if it may be told so; or 0. */
-    private long offerable(Progress follower, long sent) {
-        long synced = Math.min(sent, ledger.durable());
+    /** Whether the follower's own sync would commit the log up to an index that is synced here, and it may be told so. */
+    private boolean mayOffer(Progress follower, long synced) {
         // An earlier term's entry may be on a majority and still be overwritten.
         return offers != Offers.NONE
-                        && synced >= termStart
-                        && log.quorum().isMadeBy(self, follower.replica)
-                        && (!isGated() || thirdFor(follower) != 0)
-                ? synced
-                : 0;
+                && synced >= termStart
+                && log.quorum().isMadeBy(self, follower.replica)
+                && (!isGated() || thirdFor(follower) != 0);
     }
 
     /** The voter whose word the follower needs to take an offer, or 0. */
@@ -301,8 +338,7 @@ final class Leader {
         return offers != Offers.NONE && isGated() ? log.quorum().third(self, follower.replica) : 0;
     }
 
-    private Message withOffer(Message append, Progress follower, long sent) {
-        long synced = offerable(follower, sent);
+    private Message withOffer(Message append, Progress follower, long synced) {
         follower.offered = Math.max(follower.offered, synced);
         offered = Math.max(offered, synced);
         append.synced = synced;
@@ -310,13 +346,25 @@ final class Leader {
         return append;
     }
 
+    /** A follower that nobody waits for applies many entries at once in far less time than each by itself. */
+    private long commitForAppend(Progress follower) {
+        long known = follower.commitSent;
+        return noticesDue || known < Math.max(noticesUpTo, log.base()) || log.bytes(known, log.commit()) > UNTOLD_BYTES
+                ? log.commit()
+                : known;
+    }
+
     private Message messageTo(Progress follower, RaftMessage.Type type) {
+        return messageTo(follower, type, log.commit());
+    }
+
+    private Message messageTo(Progress follower, RaftMessage.Type type, long commit) {
         long previous = Math.max(follower.previous(), log.base());
-        follower.commitSent = log.commit();
+        follower.commitSent = commit;
         Message message = outbox.message(type, follower.replica);
         message.index = previous;
         message.logTerm = log.termAt(previous);
-        message.commit = log.commit();
+        message.commit = commit;
         return message;
     }
 

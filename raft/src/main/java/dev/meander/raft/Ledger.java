@@ -6,6 +6,8 @@ import java.util.ArrayDeque;
 
 /** The term and the vote, and how much of them and of the log has reached the disk. */
 final class Ledger {
+    private static final long UNWRITTEN = Long.MAX_VALUE;
+
     private static final class Write {
         final long token;
         // Lowered when the log is cut, so a late completion never vouches for the entries that took their place.
@@ -27,9 +29,8 @@ final class Ledger {
 
     private long written;
     private long durable;
-    private long lastToken;
     private long syncedToken;
-    // The write that carries the present term and vote; above lastToken until it is issued.
+    // Of the write that carries the present term and vote.
     private long termToken;
 
     Ledger(Log log, RaftState state) {
@@ -53,7 +54,7 @@ final class Ledger {
         if (newTerm != term || newVote != vote) {
             term = newTerm;
             vote = newVote;
-            termToken = lastToken + 1;
+            termToken = UNWRITTEN;
         }
     }
 
@@ -120,12 +121,18 @@ final class Ledger {
     }
 
     void flush(Output output) {
-        if (written < log.last() || termToken > lastToken) {
+        if (written < log.last() || termToken == UNWRITTEN) {
             long after = written;
             written = log.last();
-            writes.add(new Write(++lastToken, written));
-            output.persist(after, lastToken);
+            long token = output.persist(after);
+            termToken = Math.min(termToken, token);
+            writes.add(new Write(token, written));
         }
+    }
+
+    /** That of the oldest write which is not known to be synced, or 0. */
+    long unsyncedToken() {
+        return writes.isEmpty() ? 0 : writes.getFirst().token;
     }
 
     void persisted(long token) {

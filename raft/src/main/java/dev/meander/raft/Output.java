@@ -6,8 +6,14 @@ public interface Output {
     void send(Message message);
 
     /**
-     * The present {@link Raft#state} after this index is to be logged. The owner calls {@link Raft#persisted} with the token once it is
-     * synced, in order.
+     * The present {@link Raft#state} after this index is to be logged. Returns the write's token, which is positive and never falls.
+     * Writes with one token are synced together, and after those with a lower one.
      */
-    void persist(long after, long token);
+    long persist(long after);
+
+    /** To be sent once all of this replica's writes so far are synced, and never before. That needs no further call of Raft. */
+    void sendOnceSynced(Message message);
+
+    /** Whether the owner keeps a follower from acknowledging entries, by not calling {@link Raft#persisted} yet. */
+    boolean isWithholding();
 }

@@ -68,6 +68,16 @@ public final class Raft {
         }
     }
 
+    /**
+     * A follower that knows the log to be committed up to here learns of later commits only every few kilobytes, or with the next tick.
+     * Holds until it is set again, or this replica stops leading.
+     */
+    public void setNoticesUpTo(long index) {
+        if (leading() != null) {
+            leading().setNoticesUpTo(index);
+        }
+    }
+
     /** For every term that this replica comes to lead after this call. */
     public void setGate(CommitGate gate) {
         roles.setGate(gate);
@@ -102,9 +112,15 @@ public final class Raft {
         roles.flush(output);
     }
 
-    /** The change with this token, and all before it, are synced. */
+    /** The writes up to this token are synced. The owner may say so late, but for an {@link #awaitedToken}. */
     public void persisted(long token) {
         roles.persisted(token);
+    }
+
+    /** After a flush: that of the write at whose sync it has something to do, or 0. */
+    public long awaitedToken() {
+        long token = ledger.unsyncedToken();
+        return token != 0 && roles.awaitsSync() ? token : 0;
     }
 
     /** For a checkpoint: the term, the vote, and the entries after {@code applied}. */
@@ -251,7 +267,7 @@ public final class Raft {
         return log.commit();
     }
 
-    /** For a leader: its commit index, or higher where a follower may have committed by its own sync. */
+    /** For a leader that has been told of all syncs so far: its commit index, or higher where a follower may have committed by its own sync. */
     public long commitAnywhere() {
         return Math.max(commit(), leading() == null ? 0 : leading().offered());
     }

@@ -134,6 +134,11 @@ final class Roles {
         }
     }
 
+    boolean awaitsSync() {
+        return !ledger.termIsDurable()
+                || (leading != null ? leading.awaitsSync() : following == null || following.awaitsSync());
+    }
+
     void campaign() {
         if (leading == null && log.mayCampaign(self)) {
             startElection(Election.Kind.TRANSFER);

@@ -1,10 +1,29 @@
 /**
  * Raft for one replica, as a state machine without I/O. It has pre-votes, joint configurations, learners and transfers as the
- * literature describes them. These notes are about what it adds, which all serves to end a write sooner, or to keep a write from resting on two disks alone.
+ * literature describes them. These notes are about what it adds, which all serves to end a write sooner or more cheaply.
  *
  * <p><b>The invariant.</b> An entry is committed only if a quorum accepted it <em>in the term of its leader</em>, and each of them has
  * synced it. A voter syncs its vote after all that it has accepted, and votes only for a log that is as new as its own. So every later
  * leader has the entry. Each rule below is a way for somebody to learn that this has happened.
+ *
+ * <h2>Messages that wait with the log</h2>
+ *
+ * A server has hundreds of replicas and one log. Visiting each again after every sync, only so that it can say so, took more time
+ * than anything else that they do. So a replica writes its reply, or its offer, together with the entries, and hands it to {@link
+ * dev.meander.raft.Output#sendOnceSynced}. It learns of the sync at its next visit, unless it has an {@link
+ * dev.meander.raft.Raft#awaitedToken}.
+ *
+ * <ol>
+ *   <li><b>Such a message leaves only after the sync, and not at all if the process ends first.</b> Otherwise a follower acknowledges an
+ *       entry, the leader commits it, both lose power, and the entry is on one disk at most.
+ *   <li><b>It says only what was true when it was written, in that term.</b> The replica may since have voted, lost the entry to a
+ *       later leader, or been removed. The message is then one that an instant disk would have sent at once, and that the network
+ *       has delayed. If it were filled in as it leaves, it could acknowledge in a new term an entry that took the place of the synced one.
+ *   <li><b>It says nothing of time.</b> It is older than the batch that carries it, and than the replica's later messages. So it names no epoch and
+ *       no round. Otherwise a leader would take it for a vote of confidence from after that batch's echo, and renew a lease on it.
+ *   <li><b>A follower that is far behind with applying writes none.</b> Otherwise its leader's window never fills, and its log grows
+ *       without bound.
+ * </ol>
  *
  * <h2>Offers</h2>
  *

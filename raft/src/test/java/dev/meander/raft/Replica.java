@@ -23,17 +23,21 @@ final class Replica implements Output {
         }
     }
 
-    private record Write(RaftState change, long token) {}
+    private record Write(RaftState change, long token, List<RaftMessage> waiting) {}
 
     final long id;
     Raft raft;
     Applied applied;
     boolean diskStalled;
 
+    /** Its replies wait for {@link Raft#persisted}, and not with its writes. */
+    boolean withholding;
+
     private final RandomGenerator random;
     private final Consumer<RaftMessage> network;
     private final ArrayDeque<Write> unsynced = new ArrayDeque<>();
     private final List<RaftState> synced = new ArrayList<>();
+    private long lastToken;
     private RaftState checkpoint;
     private Applied checkpointed;
 
@@ -53,8 +57,20 @@ final class Replica implements Output {
     }
 
     @Override
-    public void persist(long after, long token) {
-        unsynced.add(new Write(raft.state(after), token));
+    public long persist(long after) {
+        unsynced.add(new Write(raft.state(after), ++lastToken, new ArrayList<>()));
+        return lastToken;
+    }
+
+    @Override
+    public void sendOnceSynced(Message message) {
+        (unsynced.isEmpty() ? network : (Consumer<RaftMessage>) unsynced.getLast().waiting::add)
+                .accept(message.toWire());
+    }
+
+    @Override
+    public boolean isWithholding() {
+        return withholding;
     }
 
     void restart() {
@@ -74,6 +90,7 @@ final class Replica implements Output {
         Write write = unsynced.poll();
         if (write != null) {
             synced.add(write.change());
+            write.waiting.forEach(network);
             raft.persisted(write.token());
         }
         return write != null;

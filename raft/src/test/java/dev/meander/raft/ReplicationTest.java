@@ -47,6 +47,7 @@ class ReplicationTest {
         Replica follower = group.replica(3);
         group.isolate(3);
         follower.diskStalled = true;
+        follower.withholding = true;
         // Entry 3 has term 2, then term 3, then term 2 again; three writes are outstanding.
         group.deliver(appendOfEntryThree(2, 2));
         group.deliver(appendOfEntryThree(3, 3));
@@ -60,10 +61,29 @@ class ReplicationTest {
     }
 
     @Test
+    void aReplyThatWaitsWithAWriteLeavesWithItsSyncAndInItsOwnTerm() {
+        Replica follower = group.replica(3);
+        group.isolate(3);
+        follower.diskStalled = true;
+        group.deliver(appendOfEntryThree(2, 2));
+        group.deliver(appendOfEntryThree(3, 3));
+        assertThat(group.dropped).isEmpty();
+
+        follower.syncOne();
+        group.settle();
+
+        assertThat(group.dropped)
+                .singleElement()
+                .returns(2L, RaftMessage::getTerm)
+                .returns(3L, RaftMessage::getIndex);
+    }
+
+    @Test
     void anOldSyncDoesNotVouchForTheEntryThatReplacedItsOwn() {
         Replica follower = group.replica(3);
         group.isolate(3);
         follower.diskStalled = true;
+        follower.withholding = true;
         // The new term is a write of its own, between those of the two entries.
         group.deliver(appendOfEntryThree(2, 2));
         group.deliver(appendOfEntryThree(3, 3).toBuilder().clearEntries().build());

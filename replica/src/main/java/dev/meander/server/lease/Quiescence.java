@@ -237,7 +237,7 @@ public final class Quiescence {
     private void heard(Message message, long tick) {
         Tie tie = tie(message.from);
         tie.heardTick = tick;
-        PeerEpoch remote = tie.peer.epochs().remote(message.epoch);
+        PeerEpoch remote = message.epoch == 0 ? null : tie.peer.epochs().remote(message.epoch);
         if (remote != null) {
             tie.remote = remote;
             tie.mark = message.mark;

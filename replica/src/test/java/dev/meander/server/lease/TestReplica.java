@@ -67,6 +67,7 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
     private final Map<Long, Link> links = new TreeMap<>();
     private final List<Confirmation> confirmations = new ArrayList<>();
     private final List<Long> unsynced = new ArrayList<>();
+    private long lastToken;
     private long applied = 1;
     private long complete;
     private long ticks;
@@ -203,8 +204,20 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
     }
 
     @Override
-    public void persist(long after, long token) {
+    public long persist(long after) {
+        long token = ++lastToken;
         unsynced.add(token);
+        return token;
+    }
+
+    @Override
+    public void sendOnceSynced(Message message) {
+        send(message);
+    }
+
+    @Override
+    public boolean isWithholding() {
+        return false;
     }
 
     @Override

@@ -352,6 +352,10 @@ public final class Leadership {
         return replica.applied() >= reshapeIndex && !raft.transferring();
     }
 
+    long reshapeIndex() {
+        return reshapeIndex;
+    }
+
     /** Whether a move, split or merge may begin. */
     private boolean mayRebalance() {
         return isSteady() && !Barriers.isInForce(replica.descriptor());
@@ -413,10 +417,14 @@ public final class Leadership {
     /** The reader has applied the log so far, in this term. */
     public void appliedBy(long reader, long index) {
         grantor.appliedBy(reader, index);
-        replica.wake();
+        if (grantor.complete() > replica.complete()) {
+            replica.wake();
+        }
     }
 
     public void receive(ReaderReport report) {
+        // A grant must cover the offers that have left with the last sync.
+        replica.raftOutput.catchUp();
         grantor.receive(report);
         reviewDue |= report.getReleasedAt() != 0
                 || (report.getTicket() != 0

@@ -152,6 +152,11 @@ public final class PairGate implements CommitGate {
         }
     }
 
+    /** Whether something waits for what the voters say. */
+    boolean isHolding() {
+        return held > passed() || !waiters.isEmpty();
+    }
+
     private long passed() {
         return kind == RangeKind.HOME ? shown : raft.commit();
     }

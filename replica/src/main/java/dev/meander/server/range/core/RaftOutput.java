@@ -2,6 +2,7 @@ package dev.meander.server.range.core;
 
 import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Message;
 import dev.meander.raft.Offers;
@@ -17,6 +18,10 @@ import dev.meander.wire.RaftMessage;
 /** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
 final class RaftOutput implements Output {
     private static final long MAX_BEHIND_BYTES = 4 << 20;
+
+    /** A larger write is told of at once, since the server's budget counts it until then. */
+    private static final long MAX_UNTOLD_BYTES = 64 << 10;
+
     private static final long SLOW_TRIP_NANOS = 1_000_000;
     private static final long QUICK_SYNC_NANOS = 5_000_000;
 
@@ -29,8 +34,17 @@ final class RaftOutput implements Output {
     private final ReplicaHost host;
     private final Counters counters;
     private Offers offers = Offers.NONE;
-    /** A synced write of entries that Raft has yet to be told of, or 0. */
-    private long withheldToken;
+
+    // Numbers of the log's batches: that of its last write, and of its last without entries.
+    private long written;
+    private long writtenBare;
+
+    /** Up to here Raft knows its writes to be synced. */
+    private long told;
+
+    /** The replica is woken when this one is synced. */
+    private long alarm;
+
     /** The follower of a home whose acknowledgements commit, while the other is fed in batches. */
     private long promptFollower;
     /** As a follower: the leader waits for the reply to a heartbeat, or for the log to be synced up to here. */
@@ -66,17 +80,32 @@ final class RaftOutput implements Output {
     }
 
     void flush() {
-        offers = offers();
+        Leadership leadership = replica.leadership().orElse(null);
+        boolean steady = leadership != null && leadership.isSteady();
+        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
+        offers = steady ? offers() : Offers.NONE;
         raft.setOffers(offers);
+        // Only readers are waited for, so a home's followers can learn late of a plain entry's commit.
+        raft.setNoticesUpTo(steady && replica.kind() == RangeKind.HOME ? leadership.reshapeIndex() : Long.MAX_VALUE);
+        flushAsBefore();
+    }
+
+    /** Only if nothing has woken the replica since its last {@link #flush}. */
+    void flushAsBefore() {
         raft.flush(this);
+        long awaited = raft.awaitedToken();
+        // A write that is withheld must not hide a later one of the term.
+        wakeAt(awaited != 0 && awaited <= store.syncedBatch() ? written : awaited);
+    }
+
+    private void wakeAt(long batch) {
+        if (batch > store.syncedBatch() && (batch < alarm || alarm <= store.syncedBatch())) {
+            alarm = batch;
+            store.whenSynced(batch, replica::wake);
+        }
     }
 
     private Offers offers() {
-        // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
-        if (!raft.isLeader()
-                || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
-            return Offers.NONE;
-        }
         // Only the leader knows whether a pair is recorded.
         if (replica.pairGate.isOn() && !replica.pairGate.expectsAll()) {
             return Offers.NONE;
@@ -101,6 +130,16 @@ final class RaftOutput implements Output {
 
     @Override
     public void send(Message message) {
+        peers.send(message, stamp(message));
+    }
+
+    @Override
+    public void sendOnceSynced(Message message) {
+        Urgency urgency = stamp(message);
+        store.whenSynced(written, () -> peers.send(message, urgency));
+    }
+
+    private Urgency stamp(Message message) {
         if (raft.isLeader()) {
             message.complete = replica.complete();
             message.logBase = raft.baseIndex();
@@ -111,7 +150,7 @@ final class RaftOutput implements Output {
         replica.quiescence.stamp(message);
         Urgency urgency = message.rejected ? Urgency.ROUND : urgency(message);
         message.unhurried = urgency != Urgency.ROUND;
-        peers.send(message, urgency);
+        return urgency;
     }
 
     private Urgency urgency(Message message) {
@@ -124,7 +163,6 @@ final class RaftOutput implements Output {
                             ? Urgency.TICK
                             : Urgency.ROUND;
                 }
-                // Only readers are waited for, so the followers of a home can learn of a commit with the next append.
                 yield replica.kind() == RangeKind.HOME || message.unhurried ? Urgency.BEAT : Urgency.ROUND;
             }
             case APPEND_REPLY -> {
@@ -151,32 +189,39 @@ final class RaftOutput implements Output {
     }
 
     @Override
-    public void persist(long after, long token) {
-        boolean hasEntries = after < raft.lastIndex();
-        store.log(replica, after, syncMonitor.watch(() -> {
-            if (hasEntries && isBehind()) {
-                withheldToken = token;
-            } else {
-                raft.persisted(token);
-            }
-            replica.wake();
-        }));
-    }
-
-    boolean isWithholding() {
-        return withheldToken != 0;
-    }
-
-    void releaseIfCaughtUp() {
-        if (withheldToken != 0 && !isBehind()) {
-            raft.persisted(withheldToken);
-            withheldToken = 0;
-            replica.wake();
+    public long persist(long after) {
+        written = store.log(replica, after);
+        writtenBare = after == raft.lastIndex() ? written : writtenBare;
+        if (!syncMonitor.isTiming()) {
+            store.whenSynced(written, syncMonitor.time());
         }
+        if (raft.unsyncedBytes() > MAX_UNTOLD_BYTES) {
+            store.whenSynced(written, replica::wake);
+        }
+        return written;
+    }
+
+    /** Tells Raft what has been synced since the replica last had something to do. False if that is nothing. */
+    @CanIgnoreReturnValue
+    boolean catchUp() {
+        if (told < written) {
+            long synced = Math.min(store.syncedBatch(), isWithholding() ? writtenBare : written);
+            if (synced > told) {
+                told = synced;
+                raft.persisted(synced);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean holdsBackSync() {
+        return told < Math.min(written, store.syncedBatch()) && isWithholding();
     }
 
     /** A follower that is far behind in applying acknowledges nothing, so its leader's window bounds its log. */
-    private boolean isBehind() {
+    @Override
+    public boolean isWithholding() {
         return !raft.isLeader()
                 && replica.applied() < raft.commit()
                 && (store.isBacklogged() || raft.committedBytesAfter(replica.applied()) > MAX_BEHIND_BYTES);

@@ -59,11 +59,11 @@ public final class Replica implements Member {
     private final Raft raft;
     private final RangeKind kind;
     private final Applier applier;
-    private final RaftOutput raftOutput;
     private final RoleTracker role;
     private final Caretaker caretaker;
     final Confirmations confirmations = new Confirmations(this);
     final Quiescence quiescence;
+    final RaftOutput raftOutput;
     public final PairGate pairGate;
     public final LeaseHolder lease;
     public final LogTruncation logTruncation;
@@ -402,7 +402,7 @@ public final class Replica implements Member {
 
     /** Whether it has stopped taking or acknowledging its leader's entries. */
     public boolean holdsBackEntries() {
-        return raftOutput.isWithholding() || raft.hasDroppedEntries();
+        return raftOutput.holdsBackSync() || raft.hasDroppedEntries();
     }
 
     /** Whether its leader's log no longer reaches back to its own. */
@@ -419,9 +419,15 @@ public final class Replica implements Member {
         if (caretaker.isEarlyVote(message)) {
             return;
         }
-        settleAccount();
-        raft.step(message, account.admits(message));
-        settleAccount();
+        boolean calm = isCalm(message);
+        raftOutput.catchUp();
+        if (calm && message.entries.isEmpty()) {
+            raft.step(message);
+        } else {
+            settleAccount();
+            raft.step(message, account.admits(message));
+            settleAccount();
+        }
         quiescence.received(message, peers.ticks());
         raftOutput.received(message);
         if (message.from == raft.leader()) {
@@ -431,10 +437,28 @@ public final class Replica implements Member {
                 lease.heard(message);
             }
         }
-        wake();
+        if (calm && !awake && applied() == raft.commit() && !pairGate.isHolding()) {
+            host.stir(this);
+            raftOutput.flushAsBefore();
+        } else {
+            wake();
+        }
+    }
+
+    /** Whether the message changes neither term nor role, so that it needs no turn unless there is then more to apply. */
+    private boolean isCalm(Message message) {
+        return status == Status.ACTIVE
+                && message.term == raft.term()
+                && switch (message.type) {
+                    case APPEND -> message.from == raft.leader();
+                    case APPEND_REPLY -> raft.isLeader() && !raft.transferring();
+                    case RECEIVED -> true;
+                    default -> false;
+                };
     }
 
     public void tick(long nowNanos) {
+        raftOutput.catchUp();
         int stride = kind == RangeKind.CONTROL
                 ? TickIntervals.controlTicks(services.map().serverCount())
                 : 1;
@@ -461,6 +485,9 @@ public final class Replica implements Member {
 
     /** Of the committed entries that {@link #queueApplying} would take. */
     public long bytesToApply() {
+        if (status == Status.ACTIVE) {
+            raftOutput.catchUp();
+        }
         return applier.bytesForJob();
     }
 
@@ -477,6 +504,7 @@ public final class Replica implements Member {
     /** Does all that the last inputs have made possible. */
     public void advance() {
         long now = services.loop().nanos();
+        raftOutput.catchUp();
         quiescence.follow();
         role.follow(now);
         pairGate.review();
@@ -485,7 +513,10 @@ public final class Replica implements Member {
         if (status != Status.ACTIVE) {
             return;
         }
-        raftOutput.releaseIfCaughtUp();
+        if (raftOutput.catchUp()) {
+            // Applying has ended its withholding.
+            wake();
+        }
         complete = Math.max(complete, role.lead(now));
         applier.progressed(complete, now);
         if (kind == RangeKind.GROUND) {

@@ -47,8 +47,14 @@ public interface ReplicaHost extends PairGate.Records {
         /** Has the next checkpoint write the replica's record. */
         void changed(Replica replica);
 
-        /** Logs its term and vote, and its entries after this index. */
-        void log(Replica replica, long after, Runnable synced);
+        /** Logs its term and vote, and its entries after this index. Returns the number of the log's batch that has them. */
+        long log(Replica replica, long after);
+
+        /** The number of the last batch that is synced. */
+        long syncedBatch();
+
+        /** Runs the task, perhaps at once, when that batch is synced. */
+        void whenSynced(long batch, Runnable task);
 
         /** Runs the task once everything so far is in a durable checkpoint. */
         void checkpointSoon(Runnable durable);

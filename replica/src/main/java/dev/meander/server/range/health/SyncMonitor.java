@@ -31,11 +31,12 @@ public final class SyncMonitor {
         this.stuckTicks = 2 * intervals.election();
     }
 
+    public boolean isTiming() {
+        return timing;
+    }
+
     /** Returns what to run once a write that is being logged now has been synced. */
-    public Runnable watch(Runnable synced) {
-        if (timing) {
-            return synced;
-        }
+    public Runnable time() {
         timing = true;
         beganNanos = loop.nanos();
         return () -> {
@@ -43,7 +44,6 @@ public final class SyncMonitor {
             lastTicks = waitedTicks;
             waitedTicks = 0;
             usual.add(loop.nanos() - beganNanos);
-            synced.run();
         };
     }
 

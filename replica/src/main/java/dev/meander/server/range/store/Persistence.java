@@ -58,6 +58,8 @@ public final class Persistence implements ReplicaHost.Store {
 
     private record Waiter(long number, Runnable task) {}
 
+    private record Batch(long number, List<Runnable> onSynced) {}
+
     private record Saved(long index, Span span, Members members) {}
 
     private interface Read<T> {
@@ -86,7 +88,9 @@ public final class Persistence implements ReplicaHost.Store {
     private Changes changes = new Changes();
     private List<Runnable> onDurable = new ArrayList<>();
     private LogBatch.Builder batch = LogBatch.newBuilder();
-    private List<Runnable> onSynced = new ArrayList<>();
+    private Batch open = new Batch(1, new ArrayList<>());
+    private final List<Batch> unsynced = new ArrayList<>();
+    private long syncedBatch;
     private long cluster;
     private long grantsRevision;
     private boolean full;
@@ -266,26 +270,45 @@ public final class Persistence implements ReplicaHost.Store {
     }
 
     @Override
-    public void log(Replica replica, long after, Runnable synced) {
+    public long log(Replica replica, long after) {
         changed(replica);
+        long number = open.number;
         int before = records.bytes();
         records.add(replica.id(), replica.raft(), after);
-        onSynced.add(synced);
         loggedBytes += records.bytes() - before;
         if (records.bytes() > MAX_LOG_BATCH_BYTES) {
             flushLog();
+        } else {
+            flushSoon.run();
+        }
+        return number;
+    }
+
+    @Override
+    public long syncedBatch() {
+        return syncedBatch;
+    }
+
+    @Override
+    public void whenSynced(long number, Runnable task) {
+        if (number <= syncedBatch) {
+            task.run();
+        } else {
+            (number == open.number ? open : unsynced.get((int) (number - syncedBatch - 1))).onSynced.add(task);
         }
     }
 
     public void logHistory(DiskHistory history, Runnable synced) {
         batch.setHistory(history);
-        onSynced.add(synced);
+        open.onSynced.add(synced);
         flushSoon.run();
     }
 
     public void flushLog() {
-        if (!onSynced.isEmpty()) {
-            List<Runnable> callbacks = onSynced;
+        if (records.bytes() > 0 || !open.onSynced.isEmpty()) {
+            Batch written = open;
+            open = new Batch(written.number + 1, new ArrayList<>());
+            unsynced.add(written);
             services.counters().count(LOG_BATCHES);
             rollback.addSightings(batch);
             batch.setVersion(services.version().current())
@@ -293,10 +316,10 @@ public final class Persistence implements ReplicaHost.Store {
             long logged = loggedBytes;
             disk.append(records.takeWith(batch.build()), () -> {
                 syncedBytes = logged;
-                callbacks.forEach(Runnable::run);
+                syncedBatch = unsynced.removeFirst().number;
+                written.onSynced.forEach(Runnable::run);
             });
             batch = LogBatch.newBuilder();
-            onSynced = new ArrayList<>();
         }
     }
 
@@ -470,7 +493,7 @@ public final class Persistence implements ReplicaHost.Store {
             savedReplicas.put(replica.id(), new Saved(index, Wire.span(range), range.getMembers()));
         }
         if (range.getFrozenInto() != 0 && replica.savedGeneration < range.getGeneration()) {
-            onSynced.add(() -> {
+            open.onSynced.add(() -> {
                 replica.savedGeneration = range.getGeneration();
                 replica.reportFrozen();
             });

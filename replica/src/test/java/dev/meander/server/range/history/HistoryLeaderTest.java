@@ -61,6 +61,7 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
             random());
     private final HistoryLeader leader = new HistoryLeader(this, this, services);
     private final ArrayDeque<Long> unsynced = new ArrayDeque<>();
+    private long lastToken;
     private long nanos;
     private long complete;
 
@@ -163,8 +164,20 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     public void send(Message message) {}
 
     @Override
-    public void persist(long after, long token) {
+    public long persist(long after) {
+        long token = ++lastToken;
         unsynced.add(token);
+        return token;
+    }
+
+    @Override
+    public void sendOnceSynced(Message message) {
+        send(message);
+    }
+
+    @Override
+    public boolean isWithholding() {
+        return false;
     }
 
     @Override
