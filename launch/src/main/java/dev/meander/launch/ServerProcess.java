@@ -106,6 +106,7 @@ public final class ServerProcess extends Daemon {
             MetricsServer.start(
                     security.listenAddress(metrics), security, this::read, ready -> figures.scrape(ready, counters()));
         }
+        HugePages.start();
         int rebuilds = 0;
         for (boolean first = true; ; first = false) {
             long startNanos = System.nanoTime();
