@@ -81,7 +81,7 @@ class UnsureRowsScenarioTest {
         loseRome();
         startAll();
 
-        Findings findings = operator.recover();
+        Findings findings = recoverAfterTheLaggingRowsAreErased();
 
         assertThat(saved(operator)).containsExactly("b0");
         assertThat(operator.unsureRows.getFirst().getLat()).isEqualTo(PARIS.lat());
@@ -106,11 +106,7 @@ class UnsureRowsScenarioTest {
     void aRunOnAnotherMachineNamesTheFileOfAnInterruptedOne() {
         loseRome();
         startAll();
-        stage.cluster.network.setCensor(
-                message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
-        Operator.Run first = operator.begin(true);
-        stage.cluster.await("the new ranges", 120, () -> first.hasSaid("Holding writes"));
-        first.interrupt();
+        runUntilTheComparison().interrupt();
         stage.cluster.network.setCensor(message -> message);
         stage.world.runFor(10 * SECONDS);
         stage.cluster.machines.forEach(machine -> machine.stop(true));
@@ -132,7 +128,7 @@ class UnsureRowsScenarioTest {
         stage.world.runFor(30 * SECONDS);
 
         operator.diskIsFull = false;
-        operator.recover();
+        recoverAfterTheLaggingRowsAreErased();
 
         assertThat(saved(operator)).containsExactly("b0");
     }
@@ -166,6 +162,30 @@ class UnsureRowsScenarioTest {
 
         assertThat(asked).hasPositiveValue();
         assertThat(served()).containsExactlyInAnyOrder("b0", "b2", "b3");
+    }
+
+    /**
+     * A replaced replica's rows stay as a remnant until the new range's first copy reaches its server. A comparison that comes
+     * sooner finds b0 there, puts it back, and takes it out of the file.
+     */
+    private Findings recoverAfterTheLaggingRowsAreErased() {
+        Operator.Run run = runUntilTheComparison();
+        Span paris = Span.of(Stage.key(bike(0), PARIS));
+        stage.cluster.await(
+                "the lagging row of b0 to be erased",
+                30,
+                () -> lagging.drive.image.rows(paris).isEmpty());
+        stage.cluster.network.setCensor(message -> message);
+        return run.await();
+    }
+
+    /** The run gets no further until the censor is replaced. */
+    private Operator.Run runUntilTheComparison() {
+        stage.cluster.network.setCensor(
+                message -> message.getRecovery().hasHold() ? Message.getDefaultInstance() : message);
+        Operator.Run run = operator.begin(true);
+        stage.cluster.await("the new ranges", 120, () -> run.hasSaid("Holding writes"));
+        return run;
     }
 
     /** Only the lagging copy of it is left, which is empty. */
