@@ -47,7 +47,17 @@ With the client's first windows, `SharedOverloadScenarioTest` lost 1,150 calls t
 | 18 ms | yes | 39 | 120 ms |
 | 20; 22; 25 ms | yes | 0 | 157; 167; 179 ms |
 
-Each is one seed. **No setting passes both tests,** so the first still fails. A slow server needs a longer queue to stay busy, and no constant suits both. Left to try: a reply counts only the wait beyond the pass in which its request was read.
+Each is one seed. No setting passed both tests, and we took it that a slow server needs a longer queue to stay busy. That was the wrong place to look.
+
+| With 15 ms, on a later build | Failed calls |
+|---|---|
+| Unchanged | 64; with two other seeds, none |
+| An overload needs a backlog of one second's answers, or of two | 3; 3 |
+| **Late replies set a pace for single writes only while the client sheds** | **0** |
+| The same, but they also leave a window of four | 0 |
+
+The three calls that were left were writes that had waited 8 s for room. A pace is a multiple of the last call's time, and a write to slowed servers is slow for reasons that a pause does not cure. So a few writes a second
+backed up, and the client took that backlog for an overload. The rule in bold is kept, with the old backlog of half a second. It has run only in the simulator.
 The runs on real processes below and in [the restart's trial](restarts.md#electing-before-loading) came before the rule about the backlog.
 
 ## On real processes

@@ -40,6 +40,10 @@ public final class OverloadDetector {
         return now < excusedUntilNanos;
     }
 
+    public boolean isShedding(long now) {
+        return now < overloadedUntilNanos;
+    }
+
     /** Takes how many reads wait. To be called often while any does. */
     boolean shedsReads(int count, long now) {
         reads = count;
@@ -65,7 +69,7 @@ public final class OverloadDetector {
             waitingBefore = waiting;
             answered = 0;
         }
-        return now < overloadedUntilNanos;
+        return isShedding(now);
     }
 
     /** A call has been refused for the overload, which therefore lasts. */
