@@ -102,6 +102,32 @@ class WatchScenarioTest {
     }
 
     @Test
+    void anItemThatHasTwoRowsWhenAWatchBeginsEntersOnce() {
+        Stage stage = threeRanges(2, 6);
+        // Apart, so that the departure must cross the network.
+        stage.place(bike(0).stored().homeKey(), stage.cluster.machines.subList(0, 3));
+        stage.place(Stage.key(bike(0), PARIS), stage.cluster.machines.subList(3, 6));
+        stage.put(bike(0), PARIS);
+        holdDepartures(stage);
+        stage.client.write(List.of(Edit.put(bike(0), ORLY)), _ -> {});
+        // The arrival is over before the watch begins, so only its search tells of the new row.
+        stage.world.runFor(SECONDS);
+
+        Watcher watcher = live(stage, AROUND_PARIS);
+        stage.world.runFor(SECONDS);
+        boolean readyMidway = watcher.given.hasBeenReady();
+        stage.cluster.network.setCensor(message -> message);
+        stage.cluster.await("the watch", 10, watcher.given::hasBeenReady);
+        stage.cluster.await("the move", 10, () -> stage.client.running() == 0);
+
+        assertThat(watcher.catchUp()).isNull();
+        assertThat(told(watcher)).isEqualTo("enter");
+        assertThat(readyMidway).as("ready while the item had two rows").isFalse();
+        assertThat(stage.world.counts()).doesNotContainKey("watch.failed");
+        stage.finish();
+    }
+
+    @Test
     void fencesThatAreChangedInTheMiddleOfMovesLoseNoEvent() {
         Stage stage = threeRanges(13, 6);
         stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 10 * MILLIS);
@@ -116,10 +142,7 @@ class WatchScenarioTest {
             }
             stage.world.runFor(i * 7L * MILLIS);
             // For a while, no move ends.
-            stage.cluster.network.setCensor(
-                    message -> ChangeRecords.toWire(message.getStep()).stream().allMatch(step -> step.getArrive())
-                            ? message
-                            : Message.getDefaultInstance());
+            holdDepartures(stage);
             stage.world.after(200 * MILLIS, () -> stage.cluster.network.setCensor(message -> message));
             stage.world.runFor(50 * MILLIS);
             Watcher second = watch(stage, stage.client, docks);
@@ -484,6 +507,14 @@ class WatchScenarioTest {
         stage.split(new Key((PARIS.cell() + SYDNEY.cell()) / 2, 0));
         stage.rest();
         return stage;
+    }
+
+    /** Loses the departures that go from one server to another, until the next censor is set. */
+    private static void holdDepartures(Stage stage) {
+        stage.cluster.network.setCensor(
+                message -> ChangeRecords.toWire(message.getStep()).stream().allMatch(step -> step.getArrive())
+                        ? message
+                        : Message.getDefaultInstance());
     }
 
     private static Question search(Area area, String layer) {
