@@ -70,6 +70,12 @@ Each row that a gateway has written holds one more receipt, of 25 bytes, for 30 
 In return a pause refuses only the writes that would do harm, and closes no connection. `HangUp`, `StaleInput`, `AcceptQueue`, `Pauses` and `TransitLimits` are gone, though what replaces them is longer.
 The case above now undoes 0 puts of 4 on real processes.
 
+## A conflict counted as a later write
+
+One seed of 2,000 refused a write with no fault at all. It had waited 117 ms behind others of its item, and meanwhile a Java client's condition had failed. The fence took that conflict's receipt for a saved write.
+It now passes over conflicts while the item exists. Without an item it still counts them, since a client's receipt replaces its last one, and that may be the only trace of a delete.
+Leaving a mark with every conflict would be exact, but would change how commands of older clients are applied.
+
 ## What remains
 
 A home dates a write by its own clock, less the wait in the gateway. So one that lay in a paused server's socket seems to be new, and the next of its item is refused. The gateway could bound the date too, but only by a clock that may be behind, which is the unsafe side.

@@ -190,6 +190,19 @@ class WriteFenceScenarioTest {
     }
 
     @Test
+    void aWriteThatWaitedIsNotStoppedByAJavaClientsConflict() {
+        Runnable heal = cutOff();
+        caller.send("ZREM bikes old");
+        stage.world.runFor(SECONDS);
+        Write insert = Write.put("bikes", "old", 2, 2, new byte[0]).ifAbsent();
+        assertThat(await(stage.client.client.batch(List.of(insert))).getFirst().saved())
+                .isFalse();
+        heal.run();
+
+        assertThat(caller.replies(1)).containsExactly(":1");
+    }
+
+    @Test
     void aPipelineThatWaitedIsNotStoppedByItsOwnWritesOrThoseOfOtherItems() {
         Runnable heal = cutOff();
         caller.send(

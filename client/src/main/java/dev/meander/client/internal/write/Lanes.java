@@ -272,11 +272,17 @@ final class Lanes {
         return true;
     }
 
-    /** Behind a long backlog, a write that is sent near its deadline would most likely end in doubt. */
+    /**
+     * Behind a long backlog, a write that is sent near its deadline would most likely end in doubt. A wait that a failure could
+     * explain shows no such backlog.
+     */
     private boolean isTooLate(Lane lane, PendingWrite pending, long now) {
+        long waited = now - pending.waitingSinceNanos;
+        boolean backlogged = now - lane.crowdedNanos < STALE_ROUND_NANOS
+                && waited > cluster.map.failover().stallNanos();
         return !pending.inDoubt
-                && (pending.overloaded || now - lane.crowdedNanos < STALE_ROUND_NANOS)
-                && now - pending.waitingSinceNanos > WAIT_PER_TIME_LEFT * (pending.ownDeadlineNanos - now);
+                && (pending.overloaded || backlogged)
+                && waited > WAIT_PER_TIME_LEFT * (pending.ownDeadlineNanos - now);
     }
 
     private void endRound(Lane lane, long now) {

@@ -42,17 +42,31 @@ record WriteFence(long caller, long began) {
         Receipt mark = markOf(row, forgotten);
         return mark != null
                 ? new WriteFence(~mark.client(), mark.stamp())
-                : new WriteFence(0, Math.max(forgotten, row.newestVersion()));
+                : new WriteFence(0, Math.max(forgotten, lastSaved(row)));
     }
 
     /** Null unless the row has one that is up to date. */
     static @Nullable Receipt markOf(HomeRow row, long forgotten) {
         for (Receipt receipt : row.receipts()) {
-            if (receipt.client() < 0 && receipt.version() > forgotten && receipt.version() == row.newestVersion()) {
+            if (receipt.client() < 0 && receipt.version() > forgotten && receipt.version() == lastSaved(row)) {
                 return receipt;
             }
         }
         return null;
+    }
+
+    /**
+     * No saved write of the name, and no mark, has a later version. A conflict saves nothing. But without an item its receipt may have
+     * replaced that of its client's delete, which has left no other trace.
+     */
+    private static long lastSaved(HomeRow row) {
+        long newest = row.version();
+        for (Receipt receipt : row.receipts()) {
+            if (!receipt.conflict() || !row.exists()) {
+                newest = Math.max(newest, receipt.version());
+            }
+        }
+        return newest;
     }
 
     /** Versions may run ahead of the clock, so without this test they would stop a write that has only just come. */
