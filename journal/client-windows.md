@@ -87,6 +87,24 @@ A write's wait at the gate stays short meanwhile, so nothing narrows its window.
 
 **Not measured:** the finished build on real processes, 24 servers, starved machines, and what the windows cost a call in calm.
 
+## 24 servers, in turns with 0.6.0
+
+77408abc has the windows and the gate, but not their last mends. 24 servers shared 12 cores of an idle machine, and 48 clients of the same build had the other 20. Both builds were given the rates that suit
+0.6.0's capacity of 80,000 a second, after 45 s of warming. Each scene was watched for 25 s, and + means that over 1% of the calls still failed then. The cells have the three runs, and no checked answer was wrong.
+
+| Scene | | 0.6.0 | 77408abc | Aim |
+|---|---|---|---|---|
+| 200,000 a second | Goodput, thousands | 11, 29, 37 | 72, 68, 75 | 0.9 of the build's own peak, which was not measured |
+| | Failing afterwards, s | 18, 13, 9 | 3, **21**, 2 | 2 |
+| | Calls relayed | 558,266; 274,218; 5,994 | 12; 44; 34 | |
+| All pause for 8 s, at 52,000 | Calls failed afterwards, thousands | 582, 722, 923 | 158, 70, 68 | |
+| | Failing afterwards, s | 25+ in each | **13, 18, 15** | 3 |
+| All restart, at 52,000 | Failing afterwards, s | 25+ in each | **25+ in each** | |
+| | Goodput by then | 115, 180, 151 | 11,163; 7,874; 9,401 | |
+| | The last server is ready, s | Not while watched | 36.5, 35.9, 36.7 | |
+
+Goodput no longer collapses, but recovery is far slower than in the simulator, whose servers have no code to compile. Why calls fail for so long after a pause has not been traced.
+
 ## What is left
 
 - `ExtraRequests` and `HedgeBudget` remain. They bound waste at lateness of a millisecond, which no window sees. `LineLimit` remains too, since no server sees the writes that wait behind one item.
