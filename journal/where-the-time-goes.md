@@ -85,3 +85,14 @@ It took turns with 0.6.0 on an idle machine of 32 cores. Each cell has the three
 
 We had expected the parts' own gains to add up to about a third of the servers' CPU. They came to 7%. A profile of the client in this shape has over half of its time in the kernel, in sending, sleeping and waking.
 The servers have not been profiled in this shape yet, and that comes next.
+
+7311731f adds the windows and the flat Raft messages, and waits for a pulse only where entries are slow. They changed little.
+
+| Operations a second | Build | Failed | Server µs | Client µs | Query p99, ms | Write p50, ms |
+|---|---|---|---|---|---|---|
+| 108,000 | 0.6.0 | 0 | 123, 119, 111 | 55, 63, 62 | 5.5, 2.8, 2.8 | 31, 15, 30 |
+| | 7311731f | 0 | 112, 111, 110 | 62, 61, 63 | 2.2, 2.6, 1.8 | 12, 13, 10 |
+| 260,000 | 0.6.0 | 623,172; 147,072; 3,202 | 71, 66, 63 | 38, 36, 35 | The timeout, twice; 57 | 2,605; 126; 101 |
+| | 7311731f | 0 | 61, 60, 61 | 33, 33, 33 | 21, 13, 14 | 93, 81, 91 |
+
+The first run of 0.6.0 lost 136 s to its host, and the others 2 to 36.
