@@ -51,7 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WatchCommands.OfArea.class,
             WatchCommands.OfFences.class,
             LayerCommands.Layers.class,
-            LayerCommands.Drop.class,
+            LayerCommands.Drop.class, LayerCommands.Policy.class,
             ImportCommand.class,
             ExportCommand.class,
             BackupCommands.Save.class,

@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Console;
@@ -64,7 +66,15 @@ record Terminal(InputStream in, OutputStream out, PrintStream err, boolean inter
         err.println((interactive ? "\r\033[K" : "") + line);
     }
 
-    /** @param styles as picocli names them, such as {@code bold,green} */
+    /** Asks a question whose answer is no unless it is y or yes. */
+boolean confirms(String question) throws IOException {
+ err.print(question + " [y/N] ");
+ err.flush();
+ String answer = new BufferedReader(new InputStreamReader(in, UTF_8)).readLine();
+ return answer != null && answer.strip().matches("(?i)y|yes");
+}
+
+/** @param styles as picocli names them, such as {@code bold,green} */
     String styled(String styles, String text) {
         return interactive && System.getenv("NO_COLOR") == null
                 ? Style.on(Style.parse(styles)) + text + Style.reset.on()

@@ -22,11 +22,16 @@ record Run(int status, String out, String err) {
         return withInput(new byte[0], args);
     }
 
-    static Run withInput(byte[] input, Object... args) {
+    static Run withInput(byte[] input, Object... args) { return run(input, false, args); }
+
+/** With a person at the terminal, who types this. */
+static Run typing(String answer, Object... args) { return run(answer.getBytes(UTF_8), true, args); }
+
+private static Run run(byte[] input, boolean interactive, Object... args) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         ByteArrayOutputStream err = new ByteArrayOutputStream();
         int status = Main.run(
-                new Terminal(new ByteArrayInputStream(input), out, new PrintStream(err, true, UTF_8), false),
+                new Terminal(new ByteArrayInputStream(input), out, new PrintStream(err, true, UTF_8), interactive),
                 Arrays.stream(args).map(Object::toString).toArray(String[]::new));
         return new Run(status, out.toString(UTF_8), err.toString(UTF_8));
     }

@@ -186,7 +186,12 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.dropLayer(layer));
     }
 
-    /** See {@link AsyncClient#beginRestore}. */
+    /** See {@link AsyncClient#setProtected}. */
+public void setProtected(String layer, boolean protects) { await(() -> async.setProtected(layer, protects)); }
+
+public boolean isProtected(String layer) { return await(() -> async.isProtected(layer)); }
+
+/** See {@link AsyncClient#beginRestore}. */
     public void beginRestore(long number) {
         await(() -> async.beginRestore(number));
     }

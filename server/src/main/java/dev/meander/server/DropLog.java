@@ -1,5 +1,6 @@
 package dev.meander.server;
 
+import dev.meander.wire.PolicyRequest;
 import com.google.common.collect.EvictingQueue;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.LogText;
@@ -8,7 +9,7 @@ import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs who asks for each drop, before it can begin. For any thread. */
+/** Logs who asks for each drop or change of a policy, before it can begin. For any thread. */
 final class DropLog {
     private static final Logger LOG = LoggerFactory.getLogger(DropLog.class);
 
@@ -24,4 +25,8 @@ final class DropLog {
             LOG.info("Drop of the layer {} asked for by {} at {}", asked.layer, caller, link.remoteAddress());
         }
     }
+
+void admitted(PolicyRequest policy, String caller, Link link) {
+ LOG.info("Protection of the layer {} {} by {} at {}", LogText.quote(policy.getLayer()), policy.getChange().getProtects() ? "asked for" : "lifted", caller, link.remoteAddress());
+}
 }

@@ -367,7 +367,7 @@ public final class Node {
             case UPTIME ->
                 reply.accept(Message.newBuilder()
                         .setUptimeReply(services.clusterTime().read()));
-            case DROP, DROP_STEP -> drops.handle(message, reply);
+            case DROP, DROP_STEP, POLICY -> drops.handle(message, reply);
             case BEGIN_RESTORE -> new RestoreService(services, replicas).handle(message.getBeginRestore(), reply);
             case PEER -> {
                 services.clock().observe(message.getClock());

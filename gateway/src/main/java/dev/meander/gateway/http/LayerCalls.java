@@ -1,5 +1,6 @@
 package dev.meander.gateway.http;
 
+import dev.meander.gateway.json.PolicyJson;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.base.Strings;
@@ -66,4 +67,15 @@ final class LayerCalls {
         String layer = exchange.target().segments().get(2);
         exchange.reply(exchange.writer().dropLayer(layer).thenApply(Json::dropped));
     }
+
+static void policy(Exchange exchange) {
+ exchange.target().refuseOthers();
+ exchange.reply(exchange.client().isProtected(exchange.target().segments().get(2)).thenApply(Json::policy));
+}
+
+static void setPolicy(Exchange exchange) {
+ exchange.target().refuseOthers();
+ boolean protects = PolicyJson.read(exchange.takeBody());
+ exchange.reply(exchange.client().setProtected(exchange.target().segments().get(2), protects).thenApply(Json::policy));
+}
 }

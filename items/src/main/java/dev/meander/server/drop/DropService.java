@@ -72,7 +72,7 @@ public final class DropService {
         this.remindedNanos = services.loop().nanos();
     }
 
-    /** For a drop, or a step of one. */
+    /** For a drop, a step of one, or a policy. */
     public void handle(Message request, Consumer<Message.Builder> reply) {
         if (request.hasDropStep()) {
             if (mustYield(request.getDropStep())) {
@@ -82,7 +82,7 @@ public final class DropService {
             }
             return;
         }
-        String layer = request.getDrop().getLayer();
+        String layer = request.hasPolicy() ? request.getPolicy().getLayer() : request.getDrop().getLayer();
         if (layer.isEmpty() || Utf8.encodedLength(layer) > ItemName.MAX_LAYER_BYTES) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
             return;
@@ -95,8 +95,9 @@ public final class DropService {
                     Message.newBuilder().setFailure(replica == null ? replicas.notHere(key) : replica.notLeader()));
             return;
         }
-        Call call =
-                new Call(new LayerHome(services, replicas.rollback, replica, leader, layer), request.getDrop(), reply);
+        LayerHome home = new LayerHome(services, replicas.rollback, replica, leader, layer);
+if (request.hasPolicy()) { new PolicyCall(home, request.getPolicy(), reply).serve(); return; }
+Call call = new Call(home, request.getDrop(), reply);
         // A deposed leader could give a stamp that a drop which has ended is above.
         leader.confirm(() -> services.loop().execute(call::serve), () -> call.fail(replica.notLeader()));
     }
@@ -221,9 +222,8 @@ public final class DropService {
 
         /** A drop that is refused here has surely deleted nothing. */
         private void name() {
-            Failure paused = home.whyPaused();
-            if (paused != null) {
-                fail(paused);
+            Failure refusal = home.whyProtected() != null ? home.whyProtected() : home.whyPaused();
+if (refusal != null) { fail(refusal);
             } else {
                 answer(DropReply.newBuilder().setDrop(give(home.name(drop.getCaller()))));
             }
@@ -232,10 +232,7 @@ public final class DropService {
         private void beginOrAwait() {
             Cut standIn = home.cuts().doingWorkOf(drop);
             Cut earlier = home.cuts().underWay(home.layer());
-            DropRun run = running(home.layer());
-            if (standIn != null) {
-                awaitEnd(standIn);
-            } else if (drop.getStamp() < home.state().forgotten()) {
+            DropRun run = running(home.layer()); Failure protection = home.whyProtected(); if (standIn != null) { awaitEnd(standIn); } else if (protection != null) { fail(protection); } else if (drop.getStamp() < home.state().forgotten()) {
                 fail(Wire.failure(Failure.Code.CONFLICT, "it was last asked for longer ago than notes.retention-ms"));
             } else if (earlier != null && earlier.getRun() != 0) {
                 await(resume(home, earlier));

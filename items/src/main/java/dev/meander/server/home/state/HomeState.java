@@ -349,7 +349,10 @@ public final class HomeState implements RangeState {
             ledger.forget(forgotten);
             return null;
         }
-        if (command.hasRestore()) {
+        if (command.hasPolicy()) {
+return cuts.policies.apply(command.getPolicy(), span);
+}
+if (command.hasRestore()) {
             return fence.take(command.getRestore());
         }
         if (command.hasDrop()) {

@@ -35,14 +35,17 @@ public final class LayerCuts {
 
     final Version2Cuts version2;
 
+    public final LayerPolicies policies;
+
     public LayerCuts(RangeMeta meta) {
         earlier = new ArrayList<>(meta.getErasedList());
         meta.getCutsList().forEach(this::put);
         version2 = new Version2Cuts(this, meta);
+policies = new LayerPolicies(meta);
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        return version2.describe(meta).addAllCuts(all()).addAllErased(earlier);
+        return version2.describe(policies.describe(meta)).addAllCuts(all()).addAllErased(earlier);
     }
 
     List<Cut> all() {
@@ -154,7 +157,7 @@ public final class LayerCuts {
         Drop drop = step.getDrop();
         return step.hasOwnHome()
                 && step.getKind() == DropStep.Kind.CLOSE
-                && underWay(drop.getLayer()) == null
+                && !policies.protects(drop.getLayer()) && underWay(drop.getLayer()) == null
                 && doingWorkOf(drop) == null
                 && drop.getStamp() >= forgotten;
     }
@@ -181,7 +184,8 @@ public final class LayerCuts {
     RangeMeta.Builder splitOff(Span right, RangeMeta.Builder meta) {
         Predicate<Cut> countMoves = cut -> cut.getRun() != 0
                 && right.contains(LayerNames.homeKey(cut.getDrop().getLayer()));
-        meta.clearCuts().addAllCuts(Lists.transform(all(), cut -> countedIf(countMoves.test(cut), cut)));
+        policies.splitOff(right, meta);
+meta.clearCuts().addAllCuts(Lists.transform(all(), cut -> countedIf(countMoves.test(cut), cut)));
         meta.clearErased().addAllErased(Lists.transform(earlier, cut -> countedIf(countMoves.test(cut), cut)));
         all().stream().filter(countMoves).forEach(cut -> put(countedIf(false, cut)));
         earlier.replaceAll(cut -> countedIf(!countMoves.test(cut), cut));

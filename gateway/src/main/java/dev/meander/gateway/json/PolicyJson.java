@@ -1,0 +1,22 @@
+package dev.meander.gateway.json;
+
+import tools.jackson.core.JsonToken;
+import static dev.meander.gateway.common.Errors.invalid;
+
+/** Reads a layer's policy. */
+public final class PolicyJson {
+    private PolicyJson() {}
+
+    /** Whether it protects the layer. */
+    public static boolean read(byte[] body) {
+        return WriteFields.parse(body, json -> {
+            if (json.currentToken() == JsonToken.START_OBJECT && "protected".equals(json.nextName())) {
+                JsonToken value = json.nextToken();
+                if (value.isBoolean() && json.nextToken() == JsonToken.END_OBJECT) {
+                    return value == JsonToken.VALUE_TRUE;
+                }
+            }
+            throw invalid("a policy is {\"protected\": true} or {\"protected\": false}");
+        });
+    }
+}

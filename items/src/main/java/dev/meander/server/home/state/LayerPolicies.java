@@ -1,0 +1,69 @@
+package dev.meander.server.home.state;
+
+import dev.meander.protocol.LayerNames;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.meander.wire.PolicyReply;
+import dev.meander.wire.PolicyRequest;
+import dev.meander.wire.RangeMeta;
+import java.util.SortedSet;
+import dev.meander.geo.Span;
+import java.util.TreeSet;
+/**
+ * Which layers are protected from drops, of those whose keys one home owns. That home's log also has the step by which a drop
+ * begins, so no drop begins after a protection has been acknowledged.
+ */
+public final class LayerPolicies {
+    /** They are saved with every checkpoint of the home. */
+    public static final int MAX_PROTECTED = 1024;
+
+    private final SortedSet<String> protectedLayers;
+    private long revision;
+
+    LayerPolicies(RangeMeta meta) {
+        protectedLayers = new TreeSet<>(meta.getProtectedLayersList());
+        revision = meta.getPolicyRevision();
+    }
+
+    public boolean protects(String layer) {
+        return protectedLayers.contains(layer);
+    }
+
+    public boolean isFull() {
+        return protectedLayers.size() >= MAX_PROTECTED;
+    }
+
+    public PolicyReply of(String layer) {
+        return PolicyReply.newBuilder().setProtects(protects(layer)).setRevision(revision).build();
+    }
+
+    /** Gives the layer's policy from then on, or null if a split has taken the layer away. */
+    @Nullable PolicyReply apply(PolicyRequest request, Span home) {
+        String layer = request.getLayer();
+        if (!home.contains(LayerNames.homeKey(layer))) {
+            return null;
+        }
+        if (request.getChange().getRevision() == revision) {
+            revision++;
+            if (request.getChange().getProtects()) {
+                protectedLayers.add(layer);
+            } else {
+                protectedLayers.remove(layer);
+            }
+        }
+        return of(layer);
+    }
+
+    RangeMeta.Builder describe(RangeMeta.Builder meta) {
+        return meta.addAllProtectedLayers(protectedLayers).setPolicyRevision(revision);
+    }
+
+    /** Describes the right part of a split. */
+    void splitOff(Span right, RangeMeta.Builder meta) {
+        List<String> moved = protectedLayers.stream()
+                .filter(layer -> right.contains(LayerNames.homeKey(layer)))
+                .toList();
+        moved.forEach(protectedLayers::remove);
+        meta.clearProtectedLayers().addAllProtectedLayers(moved);
+    }
+}

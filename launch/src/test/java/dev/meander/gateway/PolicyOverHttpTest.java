@@ -1,0 +1,32 @@
+package dev.meander.gateway;
+
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+@ExtendWith(Rig.Shared.class)
+class PolicyOverHttpTest {
+    private final Http http;
+
+    PolicyOverHttpTest(Rig rig) {
+        this.http = rig.http;
+    }
+
+    @Test
+    void aDropOfAProtectedLayerIs409UntilThatIsLifted() {
+        http.send("PUT", Http.item("guarded", "a"), "{'lat':1,'lon':2}").ok();
+        http.send("PUT", "/v1/layers/guarded/policy", "{'protected':true}").ok();
+        assertThat(http.get("/v1/layers/guarded/policy").ok().get("protected").asBoolean()).isTrue();
+        assertThat(http.send("DELETE", "/v1/layers/guarded", "").status()).isEqualTo(409);
+
+        http.send("PUT", "/v1/layers/guarded/policy", "{'protected':false}").ok();
+        assertThat(http.send("DELETE", "/v1/layers/guarded", "").ok().get("count").asInt()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "[]", "{'protected':'false'}", "{'protect':true}", "{'protected':true,'x':1}"})
+    void aBodyThatIsNoPolicyIsRefused(String body) {
+        http.send("PUT", "/v1/layers/unguarded/policy", body).isInvalid("a policy is");
+    }
+}
