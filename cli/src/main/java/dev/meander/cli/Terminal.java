@@ -1,12 +1,12 @@
 package dev.meander.cli;
 
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -67,14 +67,14 @@ record Terminal(InputStream in, OutputStream out, PrintStream err, boolean inter
     }
 
     /** Asks a question whose answer is no unless it is y or yes. */
-boolean confirms(String question) throws IOException {
- err.print(question + " [y/N] ");
- err.flush();
- String answer = new BufferedReader(new InputStreamReader(in, UTF_8)).readLine();
- return answer != null && answer.strip().matches("(?i)y|yes");
-}
+    boolean confirms(String question) throws IOException {
+        err.print(question + " [y/N] ");
+        err.flush();
+        String answer = new BufferedReader(new InputStreamReader(in, UTF_8)).readLine();
+        return answer != null && answer.strip().matches("(?i)y|yes");
+    }
 
-/** @param styles as picocli names them, such as {@code bold,green} */
+    /** @param styles as picocli names them, such as {@code bold,green} */
     String styled(String styles, String text) {
         return interactive && System.getenv("NO_COLOR") == null
                 ? Style.on(Style.parse(styles)) + text + Style.reset.on()

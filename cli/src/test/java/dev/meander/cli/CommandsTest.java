@@ -63,17 +63,21 @@ class CommandsTest {
     }
 
     @Test
-void aDropOnATerminalSaysHowManyItemsAndDeletesOnlyAfterAYes() {
- in("asked", "put", "a", 1, 2).ok();
- in("asked", "put", "b", 1, 2).ok();
- for (String no : List.of("", "\n", "no\n")) {
-   Run.typing(no, "drop", "asked", "--cluster", cluster.dir()).exits(Exit.FAILED, "Delete all 2 items of asked");
- }
- assertThat(Run.typing("y\n", "drop", "asked", "--cluster", cluster.dir()).ok().out()).contains("Deleted 2");
- Run.typing("", "drop", "asked", "--yes", "--cluster", cluster.dir()).ok();
-}
+    void aDropOnATerminalSaysHowManyItemsAndDeletesOnlyAfterAYes() {
+        in("asked", "put", "a", 1, 2).ok();
+        in("asked", "put", "b", 1, 2).ok();
+        for (String no : List.of("", "\n", "no\n")) {
+            Run.typing(no, "drop", "asked", "--cluster", cluster.dir())
+                    .exits(Exit.FAILED, "Delete all 2 items of asked");
+        }
+        assertThat(Run.typing("y\n", "drop", "asked", "--cluster", cluster.dir())
+                        .ok()
+                        .out())
+                .contains("Deleted 2");
+        Run.typing("", "drop", "asked", "--yes", "--cluster", cluster.dir()).ok();
+    }
 
-@Test
+    @Test
     void changesGoOnFromTheirCursorFile() {
         Path cursor = dir.resolve("cursor");
         in("followed", "put", "a", 1, 2, "first").ok();

@@ -120,13 +120,13 @@ class GrantsTest {
         assertThat(as("admin", "credentials", "grants").ok().out()).contains("vans\tread,write\tvans\n");
 
         as("vans", "policy", "vans", "--protected=true").exits(Exit.UNAUTHORIZED, "drop");
-as("read", "policy", "vans", "--protected=true").exits(Exit.UNAUTHORIZED, "write");
-as("vans", "policy", "secret").exits(Exit.UNAUTHORIZED, "secret");
-as("sweeper", "policy", "vans", "--protected=true").ok();
-assertThat(as("vans", "policy", "vans", "--json").ok().out()).isEqualTo("{\"protected\":true}\n");
-as("sweeper", "drop", "vans").exits(Exit.CONFLICT, "protected");
-as("sweeper", "policy", "vans", "--protected=false").ok();
-as("sweeper", "drop", "vans").ok();
+        as("read", "policy", "vans", "--protected=true").exits(Exit.UNAUTHORIZED, "write");
+        as("vans", "policy", "secret").exits(Exit.UNAUTHORIZED, "secret");
+        as("sweeper", "policy", "vans", "--protected=true").ok();
+        assertThat(as("vans", "policy", "vans", "--json").ok().out()).isEqualTo("{\"protected\":true}\n");
+        as("sweeper", "drop", "vans").exits(Exit.CONFLICT, "protected");
+        as("sweeper", "policy", "vans", "--protected=false").ok();
+        as("sweeper", "drop", "vans").ok();
         assertThat(log("n0") + log("n1") + log("n2"))
                 .contains("Drop of the layer \"vans\" asked for by sweeper at 127.0.0.1:");
     }

@@ -22,12 +22,16 @@ record Run(int status, String out, String err) {
         return withInput(new byte[0], args);
     }
 
-    static Run withInput(byte[] input, Object... args) { return run(input, false, args); }
+    static Run withInput(byte[] input, Object... args) {
+        return run(input, false, args);
+    }
 
-/** With a person at the terminal, who types this. */
-static Run typing(String answer, Object... args) { return run(answer.getBytes(UTF_8), true, args); }
+    /** With a person at the terminal, who types this. */
+    static Run typing(String answer, Object... args) {
+        return run(answer.getBytes(UTF_8), true, args);
+    }
 
-private static Run run(byte[] input, boolean interactive, Object... args) {
+    private static Run run(byte[] input, boolean interactive, Object... args) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         ByteArrayOutputStream err = new ByteArrayOutputStream();
         int status = Main.run(

@@ -1,6 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.client.internal.PolicyCall;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -10,6 +9,7 @@ import dev.meander.client.internal.ClientLoop;
 import dev.meander.client.internal.ClientLoops;
 import dev.meander.client.internal.ImportEnd;
 import dev.meander.client.internal.LayerDrop;
+import dev.meander.client.internal.PolicyCall;
 import dev.meander.client.internal.SplitBatch;
 import dev.meander.client.internal.call.AwaitMap;
 import dev.meander.client.internal.call.Checks;
@@ -336,15 +336,21 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     /** While a layer is protected, each drop of it fails with {@code CONFLICT}. One that has already begun goes on. */
-public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
- return checked(() -> { Checks.layer(layer); return call((scope, done) -> new PolicyCall(scope, layer, done).set(protects)); });
-}
+    public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> new PolicyCall(scope, layer, done).set(protects));
+        });
+    }
 
-public CompletableFuture<Boolean> isProtected(String layer) {
- return checked(() -> { Checks.layer(layer); return call((scope, done) -> new PolicyCall(scope, layer, done).read()); });
-}
+    public CompletableFuture<Boolean> isProtected(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> new PolicyCall(scope, layer, done).read());
+        });
+    }
 
-/** For {@code meander restore} only: has the cluster refuse all other reads and writes until {@link #endRestore}. */
+    /** For {@code meander restore} only: has the cluster refuse all other reads and writes until {@link #endRestore}. */
     public CompletableFuture<Long> beginRestore(long number) {
         return call((scope, done) -> new RestoreStart(scope, number, () -> done.accept(number)).start());
     }

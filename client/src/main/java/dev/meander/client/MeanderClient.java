@@ -187,11 +187,15 @@ public final class MeanderClient implements AutoCloseable {
     }
 
     /** See {@link AsyncClient#setProtected}. */
-public void setProtected(String layer, boolean protects) { await(() -> async.setProtected(layer, protects)); }
+    public void setProtected(String layer, boolean protects) {
+        await(() -> async.setProtected(layer, protects));
+    }
 
-public boolean isProtected(String layer) { return await(() -> async.isProtected(layer)); }
+    public boolean isProtected(String layer) {
+        return await(() -> async.isProtected(layer));
+    }
 
-/** See {@link AsyncClient#beginRestore}. */
+    /** See {@link AsyncClient#beginRestore}. */
     public void beginRestore(long number) {
         await(() -> async.beginRestore(number));
     }

@@ -1,10 +1,12 @@
 package dev.meander.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 @ExtendWith(Rig.Shared.class)
 class PolicyOverHttpTest {
     private final Http http;
@@ -17,11 +19,16 @@ class PolicyOverHttpTest {
     void aDropOfAProtectedLayerIs409UntilThatIsLifted() {
         http.send("PUT", Http.item("guarded", "a"), "{'lat':1,'lon':2}").ok();
         http.send("PUT", "/v1/layers/guarded/policy", "{'protected':true}").ok();
-        assertThat(http.get("/v1/layers/guarded/policy").ok().get("protected").asBoolean()).isTrue();
+        assertThat(http.get("/v1/layers/guarded/policy").ok().get("protected").asBoolean())
+                .isTrue();
         assertThat(http.send("DELETE", "/v1/layers/guarded", "").status()).isEqualTo(409);
 
         http.send("PUT", "/v1/layers/guarded/policy", "{'protected':false}").ok();
-        assertThat(http.send("DELETE", "/v1/layers/guarded", "").ok().get("count").asInt()).isOne();
+        assertThat(http.send("DELETE", "/v1/layers/guarded", "")
+                        .ok()
+                        .get("count")
+                        .asInt())
+                .isOne();
     }
 
     @ParameterizedTest

@@ -118,9 +118,9 @@ public record Principal(
                 : "the credentials \"" + name + "\" may not " + what;
     }
 
-/** Whoever may drop a layer may protect it, and lift that. Whoever may read it may see its policy. */
-public @Nullable String whyNotPolicy(String layer, boolean changes) {
- String noDrop = whyNot(Right.DROP, List.of(layer));
- return changes || noDrop == null ? noDrop : whyNot(Right.READ, List.of(layer));
-}
+    /** Whoever may drop a layer may protect it, and lift that. Whoever may read it may see its policy. */
+    public @Nullable String whyNotPolicy(String layer, boolean changes) {
+        String noDrop = whyNot(Right.DROP, List.of(layer));
+        return changes || noDrop == null ? noDrop : whyNot(Right.READ, List.of(layer));
+    }
 }

@@ -78,7 +78,7 @@ final class Authorization {
             case QUERY, FETCH, SCAN, LOCATE, HISTORY, MAP, PING, CANCEL -> Access.READ;
             case WRITE, INSERT, END_IMPORT, DROP, BEGIN_RESTORE -> Access.WRITE;
             case POLICY -> request.getPolicy().hasChange() ? Access.WRITE : Access.READ;
-case RECOVERY -> Access.ADMIN;
+            case RECOVERY -> Access.ADMIN;
             case CONTROL -> levelFor(request.getControl());
             default -> Access.PEER;
         };
@@ -116,8 +116,10 @@ case RECOVERY -> Access.ADMIN;
                 request.getDrop().getRestore() != 0
                         ? caller.mayNot(RESTORE)
                         : caller.whyNot(Right.DROP, List.of(request.getDrop().getLayer()));
-            case POLICY -> caller.whyNotPolicy(request.getPolicy().getLayer(), request.getPolicy().hasChange());
-case CONTROL, END_IMPORT -> isForAnyLayer(caller, request) ? null : lacksLevel(caller, request);
+            case POLICY ->
+                caller.whyNotPolicy(
+                        request.getPolicy().getLayer(), request.getPolicy().hasChange());
+            case CONTROL, END_IMPORT -> isForAnyLayer(caller, request) ? null : lacksLevel(caller, request);
             default -> lacksLevel(caller, request);
         };
     }

@@ -1,10 +1,10 @@
 package dev.meander.server;
 
-import dev.meander.wire.PolicyRequest;
 import com.google.common.collect.EvictingQueue;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.LogText;
 import dev.meander.wire.Drop;
+import dev.meander.wire.PolicyRequest;
 import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,12 @@ final class DropLog {
         }
     }
 
-void admitted(PolicyRequest policy, String caller, Link link) {
- LOG.info("Protection of the layer {} {} by {} at {}", LogText.quote(policy.getLayer()), policy.getChange().getProtects() ? "asked for" : "lifted", caller, link.remoteAddress());
-}
+    void admitted(PolicyRequest policy, String caller, Link link) {
+        LOG.info(
+                "Protection of the layer {} {} by {} at {}",
+                LogText.quote(policy.getLayer()),
+                policy.getChange().getProtects() ? "asked for" : "lifted",
+                caller,
+                link.remoteAddress());
+    }
 }

@@ -131,7 +131,7 @@ final class Relay {
             case LOCATE -> own.setLocate(request.getLocate());
             case DROP -> own.setDrop(request.getDrop());
             case POLICY -> own.setPolicy(request.getPolicy());
-case BEGIN_RESTORE -> own.setBeginRestore(request.getBeginRestore());
+            case BEGIN_RESTORE -> own.setBeginRestore(request.getBeginRestore());
             case STEP -> own.setStep(request.getStep()).setCausalNanos(request.getCausalNanos());
             case DROP_STEP -> own.setDropStep(request.getDropStep()).setCausalNanos(request.getCausalNanos());
             case PING -> own.setPing(request.getPing());

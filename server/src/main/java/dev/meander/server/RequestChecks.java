@@ -66,7 +66,9 @@ final class RequestChecks {
             caller.accept(refusal);
         } else if (request.hasDrop()) {
             drops.admitted(request.getDrop(), principal.name(), link);
-        } else if (request.getPolicy().hasChange()) { drops.admitted(request.getPolicy(), principal.name(), link); }
+        } else if (request.getPolicy().hasChange()) {
+            drops.admitted(request.getPolicy(), principal.name(), link);
+        }
         return refusal == null ? caller : null;
     }
 

@@ -1,22 +1,23 @@
 package dev.meander.sim;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.meander.client.ErrorCode;
-import dev.meander.protocol.LayerNames;
-import java.util.List;
-import dev.meander.sim.cluster.Machine;
-import java.util.Map;
-import dev.meander.client.MeanderException;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.meander.sim.load.SimClient;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.meander.sim.DropScenarios.begin;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.geo.Key;
+import dev.meander.protocol.LayerNames;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.SimClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtectedLayerScenarioTest {
     private static final int BIKES = 20;
@@ -34,7 +35,9 @@ class ProtectedLayerScenarioTest {
         stage.world.runFor(10 * SECONDS);
 
         assertThat(call(stage, client -> client.dropLayer("bikes")).exceptionNow())
-                .isInstanceOfSatisfying(MeanderException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.CONFLICT));
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.CONFLICT));
         assertThat(call(stage, client -> client.isProtected("lockers")).join()).isFalse();
 
         call(stage, client -> client.setProtected("bikes", false)).join();

@@ -1,15 +1,16 @@
 package dev.meander.client.internal;
 
-import java.util.function.Consumer;
 import dev.meander.client.ErrorCode;
-import dev.meander.protocol.LayerNames;
+import dev.meander.client.internal.call.Errors;
+import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.Locate;
+import dev.meander.protocol.LayerNames;
+import dev.meander.wire.Message;
 import dev.meander.wire.PolicyChange;
 import dev.meander.wire.PolicyReply;
 import dev.meander.wire.PolicyRequest;
-import dev.meander.client.internal.call.Errors;
-import dev.meander.client.internal.call.Scope;
-import dev.meander.wire.Message;
+import java.util.function.Consumer;
+
 /** Reads a layer's policy, and then changes it from the revision that it has read, until it is as wanted. */
 public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
     public void read() {
@@ -22,7 +23,8 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
     }
 
     private void change(PolicyReply from, boolean protects) {
-        PolicyChange.Builder change = PolicyChange.newBuilder().setProtects(protects).setRevision(from.getRevision());
+        PolicyChange.Builder change =
+                PolicyChange.newBuilder().setProtects(protects).setRevision(from.getRevision());
         scope.reword(error -> error.code() == ErrorCode.UNAVAILABLE
                 ? Errors.onLoop(ErrorCode.OUTCOME_UNKNOWN, "the policy may or may not change: " + error.getMessage())
                 : error);
@@ -36,7 +38,8 @@ public record PolicyCall(Scope scope, String layer, Consumer<Boolean> done) {
     }
 
     private void ask(PolicyRequest.Builder request, Consumer<PolicyReply> then) {
-        Message message = Message.newBuilder().setPolicy(request.setLayer(layer)).build();
+        Message message =
+                Message.newBuilder().setPolicy(request.setLayer(layer)).build();
         new Locate(scope, LayerNames.homeKey(layer), message, reply -> then.accept(reply.getPolicyReply())).resume();
     }
 }

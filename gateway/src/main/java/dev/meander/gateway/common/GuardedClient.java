@@ -115,18 +115,23 @@ public final class GuardedClient {
     }
 
     public CompletableFuture<Boolean> isProtected(String layer) {
- return unless(caller().whyNotPolicy(layer, false), () -> client.isProtected(layer));
-}
+        return unless(caller().whyNotPolicy(layer, false), () -> client.isProtected(layer));
+    }
 
-public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
- Principal caller = caller();
- return unless(caller.whyNotPolicy(layer, true), () -> {
-   LOG.info("Protection of the layer {} {} by {} at {}", LogText.quote(layer), protects ? "asked for" : "lifted", caller.name(), RemoteAddress.of(channel));
-   return client.setProtected(layer, protects);
- });
-}
+    public CompletableFuture<Boolean> setProtected(String layer, boolean protects) {
+        Principal caller = caller();
+        return unless(caller.whyNotPolicy(layer, true), () -> {
+            LOG.info(
+                    "Protection of the layer {} {} by {} at {}",
+                    LogText.quote(layer),
+                    protects ? "asked for" : "lifted",
+                    caller.name(),
+                    RemoteAddress.of(channel));
+            return client.setProtected(layer, protects);
+        });
+    }
 
-/** For a command of several calls, so that it is not refused halfway. */
+    /** For a command of several calls, so that it is not refused halfway. */
     public void require(Right right, Collection<String> layers) {
         refuseFor(caller().whyNot(right, layers));
     }

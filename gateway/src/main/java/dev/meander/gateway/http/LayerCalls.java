@@ -1,6 +1,5 @@
 package dev.meander.gateway.http;
 
-import dev.meander.gateway.json.PolicyJson;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.base.Strings;
@@ -10,6 +9,7 @@ import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import dev.meander.gateway.json.PolicyJson;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -68,14 +68,18 @@ final class LayerCalls {
         exchange.reply(exchange.writer().dropLayer(layer).thenApply(Json::dropped));
     }
 
-static void policy(Exchange exchange) {
- exchange.target().refuseOthers();
- exchange.reply(exchange.client().isProtected(exchange.target().segments().get(2)).thenApply(Json::policy));
-}
+    static void policy(Exchange exchange) {
+        exchange.target().refuseOthers();
+        exchange.reply(exchange.client()
+                .isProtected(exchange.target().segments().get(2))
+                .thenApply(Json::policy));
+    }
 
-static void setPolicy(Exchange exchange) {
- exchange.target().refuseOthers();
- boolean protects = PolicyJson.read(exchange.takeBody());
- exchange.reply(exchange.client().setProtected(exchange.target().segments().get(2), protects).thenApply(Json::policy));
-}
+    static void setPolicy(Exchange exchange) {
+        exchange.target().refuseOthers();
+        boolean protects = PolicyJson.read(exchange.takeBody());
+        exchange.reply(exchange.client()
+                .setProtected(exchange.target().segments().get(2), protects)
+                .thenApply(Json::policy));
+    }
 }

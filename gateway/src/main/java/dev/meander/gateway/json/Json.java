@@ -86,9 +86,11 @@ public final class Json {
                         .writeNumberProperty("count", layer.getValue().longValue())));
     }
 
-    public static byte[] policy(boolean protects) { return object(json -> json.writeBooleanProperty("protected", protects)); }
+    public static byte[] policy(boolean protects) {
+        return object(json -> json.writeBooleanProperty("protected", protects));
+    }
 
-public static byte[] dropped(long count) {
+    public static byte[] dropped(long count) {
         return object(json -> json.writeBooleanProperty("deleted", count > 0).writeNumberProperty("count", count));
     }
 

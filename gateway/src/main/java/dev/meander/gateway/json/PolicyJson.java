@@ -1,7 +1,8 @@
 package dev.meander.gateway.json;
 
-import tools.jackson.core.JsonToken;
 import static dev.meander.gateway.common.Errors.invalid;
+
+import tools.jackson.core.JsonToken;
 
 /** Reads a layer's policy. */
 public final class PolicyJson {

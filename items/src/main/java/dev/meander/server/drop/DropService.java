@@ -82,7 +82,9 @@ public final class DropService {
             }
             return;
         }
-        String layer = request.hasPolicy() ? request.getPolicy().getLayer() : request.getDrop().getLayer();
+        String layer = request.hasPolicy()
+                ? request.getPolicy().getLayer()
+                : request.getDrop().getLayer();
         if (layer.isEmpty() || Utf8.encodedLength(layer) > ItemName.MAX_LAYER_BYTES) {
             reply.accept(Wire.failed(Failure.Code.INVALID, "a layer is 1 to 128 bytes of UTF-8"));
             return;
@@ -96,8 +98,11 @@ public final class DropService {
             return;
         }
         LayerHome home = new LayerHome(services, replicas.rollback, replica, leader, layer);
-if (request.hasPolicy()) { new PolicyCall(home, request.getPolicy(), reply).serve(); return; }
-Call call = new Call(home, request.getDrop(), reply);
+        if (request.hasPolicy()) {
+            new PolicyCall(home, request.getPolicy(), reply).serve();
+            return;
+        }
+        Call call = new Call(home, request.getDrop(), reply);
         // A deposed leader could give a stamp that a drop which has ended is above.
         leader.confirm(() -> services.loop().execute(call::serve), () -> call.fail(replica.notLeader()));
     }
@@ -223,7 +228,8 @@ Call call = new Call(home, request.getDrop(), reply);
         /** A drop that is refused here has surely deleted nothing. */
         private void name() {
             Failure refusal = home.whyProtected() != null ? home.whyProtected() : home.whyPaused();
-if (refusal != null) { fail(refusal);
+            if (refusal != null) {
+                fail(refusal);
             } else {
                 answer(DropReply.newBuilder().setDrop(give(home.name(drop.getCaller()))));
             }
@@ -232,7 +238,13 @@ if (refusal != null) { fail(refusal);
         private void beginOrAwait() {
             Cut standIn = home.cuts().doingWorkOf(drop);
             Cut earlier = home.cuts().underWay(home.layer());
-            DropRun run = running(home.layer()); Failure protection = home.whyProtected(); if (standIn != null) { awaitEnd(standIn); } else if (protection != null) { fail(protection); } else if (drop.getStamp() < home.state().forgotten()) {
+            DropRun run = running(home.layer());
+            Failure protection = home.whyProtected();
+            if (standIn != null) {
+                awaitEnd(standIn);
+            } else if (protection != null) {
+                fail(protection);
+            } else if (drop.getStamp() < home.state().forgotten()) {
                 fail(Wire.failure(Failure.Code.CONFLICT, "it was last asked for longer ago than notes.retention-ms"));
             } else if (earlier != null && earlier.getRun() != 0) {
                 await(resume(home, earlier));

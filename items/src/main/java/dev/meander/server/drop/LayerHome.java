@@ -72,11 +72,16 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
         return paused != null ? paused : leader.obstacle();
     }
 
-    @Nullable Failure whyProtected() {
- return cuts().policies.protects(layer) ? Wire.failure(Failure.Code.CONFLICT, "the layer " + layer + " is protected from drops; lift that in its policy first") : null;
-}
+    @Nullable
+    Failure whyProtected() {
+        return cuts().policies.protects(layer)
+                ? Wire.failure(
+                        Failure.Code.CONFLICT,
+                        "the layer " + layer + " is protected from drops; lift that in its policy first")
+                : null;
+    }
 
-/** Why a barrier or a restore keeps drops of the layer from beginning, or null. */
+    /** Why a barrier or a restore keeps drops of the layer from beginning, or null. */
     @Nullable
     Failure whyPaused() {
         Failure barrier = Barriers.whyPaused(replica.descriptor());

@@ -1,27 +1,35 @@
 package dev.meander.server.drop;
 
-import java.util.function.Consumer;
-import dev.meander.wire.Failure;
 import dev.meander.protocol.LayerNames;
-import dev.meander.server.home.state.LayerPolicies;
-import org.jspecify.annotations.Nullable;
-import dev.meander.wire.PolicyReply;
-import dev.meander.wire.PolicyRequest;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
+import dev.meander.server.home.state.LayerPolicies;
 import dev.meander.wire.Command;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.PolicyReply;
+import dev.meander.wire.PolicyRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Reads or changes a layer's policy, at its own home. */
 record PolicyCall(LayerHome home, PolicyRequest request, Consumer<Message.Builder> reply) {
     void serve() {
         if (!request.hasChange()) {
-            home.leader().confirm(() -> answer(home.isCurrent() ? home.cuts().policies.of(home.layer()) : null), () -> answer(null));
+            home.leader()
+                    .confirm(
+                            () -> answer(home.isCurrent() ? home.cuts().policies.of(home.layer()) : null),
+                            () -> answer(null));
             return;
         }
         Failure refusal = whyNoChange();
         if (refusal != null) {
             reply.accept(Message.newBuilder().setFailure(refusal));
-        } else if (!home.leader().propose(Command.newBuilder().setPolicy(request).build(), policy -> answer((PolicyReply) policy), () -> answer(null))) {
+        } else if (!home.leader()
+                .propose(
+                        Command.newBuilder().setPolicy(request).build(),
+                        policy -> answer((PolicyReply) policy),
+                        () -> answer(null))) {
             answer(null);
         }
     }
@@ -34,13 +42,18 @@ record PolicyCall(LayerHome home, PolicyRequest request, Consumer<Message.Builde
             return Wire.failure(Failure.Code.INVALID, "the layer " + LayerNames.RESTORE + " is for restores alone");
         }
         if (request.getChange().getProtects() && home.cuts().policies.isFull()) {
-            return Wire.failure(Failure.Code.TOO_LARGE, "a home keeps at most " + LayerPolicies.MAX_PROTECTED + " protected layers");
+            return Wire.failure(
+                    Failure.Code.TOO_LARGE,
+                    "a home keeps at most " + LayerPolicies.MAX_PROTECTED + " protected layers");
         }
         return home.leader().obstacle();
     }
 
     /** Null has the client look for the layer's home again. */
     private void answer(@Nullable PolicyReply policy) {
-        reply.accept(policy == null ? Message.newBuilder().setFailure(home.replica().notLeader()) : Message.newBuilder().setPolicyReply(policy));
+        reply.accept(
+                policy == null
+                        ? Message.newBuilder().setFailure(home.replica().notLeader())
+                        : Message.newBuilder().setPolicyReply(policy));
     }
 }

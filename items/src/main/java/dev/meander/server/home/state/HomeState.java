@@ -350,9 +350,9 @@ public final class HomeState implements RangeState {
             return null;
         }
         if (command.hasPolicy()) {
-return cuts.policies.apply(command.getPolicy(), span);
-}
-if (command.hasRestore()) {
+            return cuts.policies.apply(command.getPolicy(), span);
+        }
+        if (command.hasRestore()) {
             return fence.take(command.getRestore());
         }
         if (command.hasDrop()) {

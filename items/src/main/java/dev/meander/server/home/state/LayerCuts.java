@@ -41,7 +41,7 @@ public final class LayerCuts {
         earlier = new ArrayList<>(meta.getErasedList());
         meta.getCutsList().forEach(this::put);
         version2 = new Version2Cuts(this, meta);
-policies = new LayerPolicies(meta);
+        policies = new LayerPolicies(meta);
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
@@ -157,7 +157,8 @@ policies = new LayerPolicies(meta);
         Drop drop = step.getDrop();
         return step.hasOwnHome()
                 && step.getKind() == DropStep.Kind.CLOSE
-                && !policies.protects(drop.getLayer()) && underWay(drop.getLayer()) == null
+                && !policies.protects(drop.getLayer())
+                && underWay(drop.getLayer()) == null
                 && doingWorkOf(drop) == null
                 && drop.getStamp() >= forgotten;
     }
@@ -185,7 +186,7 @@ policies = new LayerPolicies(meta);
         Predicate<Cut> countMoves = cut -> cut.getRun() != 0
                 && right.contains(LayerNames.homeKey(cut.getDrop().getLayer()));
         policies.splitOff(right, meta);
-meta.clearCuts().addAllCuts(Lists.transform(all(), cut -> countedIf(countMoves.test(cut), cut)));
+        meta.clearCuts().addAllCuts(Lists.transform(all(), cut -> countedIf(countMoves.test(cut), cut)));
         meta.clearErased().addAllErased(Lists.transform(earlier, cut -> countedIf(countMoves.test(cut), cut)));
         all().stream().filter(countMoves).forEach(cut -> put(countedIf(false, cut)));
         earlier.replaceAll(cut -> countedIf(!countMoves.test(cut), cut));

@@ -1,14 +1,15 @@
 package dev.meander.server.home.state;
 
+import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.meander.wire.PolicyReply;
 import dev.meander.wire.PolicyRequest;
 import dev.meander.wire.RangeMeta;
+import java.util.List;
 import java.util.SortedSet;
-import dev.meander.geo.Span;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which layers are protected from drops, of those whose keys one home owns. That home's log also has the step by which a drop
  * begins, so no drop begins after a protection has been acknowledged.
@@ -34,11 +35,15 @@ public final class LayerPolicies {
     }
 
     public PolicyReply of(String layer) {
-        return PolicyReply.newBuilder().setProtects(protects(layer)).setRevision(revision).build();
+        return PolicyReply.newBuilder()
+                .setProtects(protects(layer))
+                .setRevision(revision)
+                .build();
     }
 
     /** Gives the layer's policy from then on, or null if a split has taken the layer away. */
-    @Nullable PolicyReply apply(PolicyRequest request, Span home) {
+    @Nullable
+    PolicyReply apply(PolicyRequest request, Span home) {
         String layer = request.getLayer();
         if (!home.contains(LayerNames.homeKey(layer))) {
             return null;
