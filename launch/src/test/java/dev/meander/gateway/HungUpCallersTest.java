@@ -130,8 +130,7 @@ class HungUpCallersTest {
     /** As ioredis does. On the wire it is a pipe that wants its replies, and they keep coming. */
     @Test
     void aBacklogWhoseCallerClosesAndReadsOnUndoesNoLaterWrite() throws Exception {
-        // A backlog counts as no older than half of the retention, and a busy machine is slow to work it off.
-        try (Rig rig = new Rig(1, Map.of("notes.retention-ms", "600000"));
+        try (Rig rig = new Rig(1, Map.of());
                 Gateway gateway = rig.gateway(Duration.ofSeconds(60), 64 << 20);
                 Socket pipe = Http.open(
                         gateway.respAddress().getPort(),

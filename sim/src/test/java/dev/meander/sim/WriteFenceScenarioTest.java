@@ -10,6 +10,7 @@ import dev.meander.client.Item;
 import dev.meander.client.RequestSource;
 import dev.meander.client.Write;
 import dev.meander.geo.Span;
+import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.sim.RedisGateway.Caller;
@@ -106,6 +107,41 @@ class WriteFenceScenarioTest {
     /** The steps that close the other homes are lost until the later write has been saved in one of those. */
     @Test
     void aDropThatWaitedSparesAWriteThatIsSavedWhileItClosesTheHomes() {
+        List<Message> lost = loseTheClosingOfOtherHomes();
+        slow.loop.pause();
+        stage.world.runFor(SECONDS);
+        slow.loop.resume();
+        caller.send("DEL bikes");
+        Name later = putInAnOpenHome(lost);
+        stage.cluster.network.setCensor(message -> message);
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+        assertThat(other.call("GEOADD bikes 3 3 " + later.id(), "GEOADD bikes 3 3 old"))
+                .containsExactly(":0", ":0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPromptDropWhoseClosingIsHeldUpSparesALaterWrite(boolean itsLeaderRestarts) {
+        List<Message> lost = loseTheClosingOfOtherHomes();
+        caller.call("ZREM bikes none");
+        caller.send("DEL bikes");
+        stage.world.runFor(200 * MILLIS);
+        Name later = putInAnOpenHome(lost);
+        if (itsLeaderRestarts) {
+            Machine leader = stage.leader(LayerNames.homeKey("bikes"));
+            leader.stop(false);
+            leader.start();
+        } else {
+            stage.world.runFor(100 * MILLIS);
+        }
+        stage.cluster.network.setCensor(message -> message);
+
+        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
+        assertThat(get(later.id())).isPresent();
+    }
+
+    private List<Message> loseTheClosingOfOtherHomes() {
         for (int i = 0; i < 6; i++) {
             stage.split(bike(i).stored().homeKey());
         }
@@ -115,10 +151,10 @@ class WriteFenceScenarioTest {
                 message -> message.getDropStep().getStep().getKind() == DropStep.Kind.CLOSE && lost.add(message)
                         ? Message.getDefaultInstance()
                         : message);
-        slow.loop.pause();
-        stage.world.runFor(SECONDS);
-        slow.loop.resume();
-        caller.send("DEL bikes");
+        return lost;
+    }
+
+    private Name putInAnOpenHome(List<Message> lost) {
         stage.cluster.await("the closing", 5, () -> !lost.isEmpty());
         Span open = Wire.span(
                 stage.cluster.rangeOf(Wire.key(lost.getFirst().getDropStep().getKey())));
@@ -128,11 +164,7 @@ class WriteFenceScenarioTest {
                 .findFirst()
                 .orElseThrow();
         assertThat(other.call("GEOADD bikes 2 2 " + later.id())).containsExactly(":1");
-        stage.cluster.network.setCensor(message -> message);
-
-        assertThat(caller.replies(1).getFirst()).matches(OVERTAKEN);
-        assertThat(other.call("GEOADD bikes 3 3 " + later.id(), "GEOADD bikes 3 3 old"))
-                .containsExactly(":0", ":0");
+        return later;
     }
 
     @Test
@@ -230,6 +262,53 @@ class WriteFenceScenarioTest {
 
         assertThat(caller.call(commands)).allMatch(reply -> reply.startsWith(":"));
         assertThat(stage.world.now() - began).isGreaterThan(60 * SECONDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ZREM bikes old, GEOADD bikes 2 2 old",
+        "GEOADD bikes 3 3 old, GEOADD bikes 2 2 old",
+        "GEOADD bikes 3 3 old, ZREM bikes old",
+        "GEOADD bikes 3 3 new, ZREM bikes new",
+        "GEOADD bikes 3 3 new, DEL bikes",
+        "DEL bikes, GEOADD bikes 2 2 new"
+    })
+    void aWriteDeepInAPipelineThatIsBeingAnsweredUndoesNoLaterOne(String waiting, String later) {
+        int commands = sendAfterAMinutesWork(List.of(), List.of(waiting));
+        other.call(later);
+        List<String> saved = positions();
+
+        assertThat(caller.replies(commands).getLast()).matches(OVERTAKEN);
+        assertThat(positions()).isEqualTo(saved);
+    }
+
+    @Test
+    void norDoesItBringBackWhatALaterWriteHasLetExpire() {
+        int commands = sendAfterAMinutesWork(List.of(), List.of("GEOADD bikes 3 3 old"));
+        await(stage.client.client.write(Write.patch("bikes", "old").ttl(Duration.ofSeconds(1))));
+
+        assertThat(caller.replies(commands).getLast()).matches(OVERTAKEN);
+    }
+
+    @Test
+    void butItIsMadeWhileOthersWriteOtherItemsOfItsLayerAndDeleteInOtherLayers() {
+        int commands = sendAfterAMinutesWork(
+                List.of("GEOADD lockers 1 1 a", "ZREM lockers a b", "GEOADD lockers 1 1 c"),
+                List.of("GEOADD bikes 3 3 old 3 3 new", "GEOADD lockers 2 2 a 2 2 b 2 2 c"));
+        other.call("GEOADD bikes 2 2 another", "ZREM vans a", "DEL trams");
+
+        assertThat(caller.replies(commands)).endsWith(":1", ":2");
+    }
+
+    /** Gives the number of replies. Homes have forgotten the beginning of this pipeline well before its end. */
+    private int sendAfterAMinutesWork(List<String> first, List<String> last) {
+        stage.cluster.network.lag(slow.computer, 40 * MILLIS);
+        List<String> commands = new ArrayList<>(first);
+        IntStream.range(0, 500).forEach(_ -> commands.addAll(List.of("ZREM shops a", "ZCARD shops")));
+        commands.addAll(last);
+        caller.send(commands.toArray(String[]::new));
+        stage.world.runFor(SECONDS);
+        return commands.size();
     }
 
     @Test

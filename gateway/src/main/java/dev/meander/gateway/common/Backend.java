@@ -73,12 +73,6 @@ public final class Backend {
         return client.ping();
     }
 
-    /** For how long homes remember a write, once the client has a map. */
-    CompletableFuture<Optional<Integer>> retentionMillis() {
-        return client.readMap(
-                map -> Optional.ofNullable(map.route(Span.HOMES.start())).map(home -> Wire.retentionMs(home.range())));
-    }
-
     public StageTimes<ClientStage> stageTimes() {
         return client.stageTimes();
     }

@@ -191,9 +191,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** The request that the message being {@linkplain #offer offered} completes. All changes of items are made on behalf of one. */
     public final RequestSource request() {
-        Polls polls = worker.polls();
         InputAge.Sent sent = valve.sipSent();
-        return new Request(number, Math.max(sent.afterNanos(), polls.horizon()), sent.beforeNanos(), age, polls);
+        return new Request(number, sent.afterNanos(), sent.beforeNanos(), age, worker.polls());
     }
 
     /** Answers what has been read, then closes. */
@@ -279,6 +278,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
     /** Drops a silent caller, and offers a stalled one for eviction. */
     final void tick() {
+        age.tick();
         pace.tick(valve.hasOutput() || (holdsMemory() && !busy()));
         boolean crowded = surplus || worker.limits().isCrowded();
         if (pace.isSilentFor(crowded ? CROWDED_IDLE_SECONDS : IDLE_SECONDS)

@@ -6,11 +6,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.AttributeKey;
+import io.netty.channel.ChannelOption;
+import java.util.ArrayDeque;
 import java.util.Objects;
 
 /**
  * How old a connection's input may be. Bytes do not say when they were sent, but they came after their socket was last empty. It
  * stands first in the pipeline, before TLS, to see each read of the socket.
+ *
+ * <p>A long pipe never lets its socket run empty. But the two sockets hold only so much, so its input was still unsent when the gateway
+ * had that much less read.
  */
 public final class InputAge extends ChannelInboundHandlerAdapter {
     /** A time before the connection was made. */
@@ -31,6 +36,15 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     /** The longest that Linux is built with. */
     private static final long KERNEL_TICK_MILLIS = 10;
 
+    /** The most that Linux lets a sender's socket hold, unless it is told otherwise. */
+    private static final int SENDER_BYTES = 4 << 20;
+
+    /** A caller's library may queue any amount before its socket. That is allowed for over 15 s of the gateway's running. */
+    private static final int QUEUED_TICKS = 60;
+
+    /** So much of a backlog had been read by this time. */
+    private record Progress(long nanos, long bytes) {}
+
     /** Between these times. */
     record Sent(long afterNanos, long beforeNanos) {}
 
@@ -39,6 +53,14 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     private long emptyNanos;
     private long bytesSinceEmpty;
     private long settledNanos;
+
+    /** At the ticks since the socket was last empty, oldest first. */
+    private final ArrayDeque<Progress> backlog = new ArrayDeque<>(0);
+
+    /** All that is still unread was unsent at this time. */
+    private long unsentNanos = Long.MIN_VALUE;
+
+    private long receiverBytes;
 
     /** Since then the socket has been polled and has had nothing, or the greatest value while it is not being read. */
     private long quietNanos;
@@ -79,13 +101,31 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
     /** Of the input that has just been read, while it is passed on. */
     Sent sent() {
         long now = polls.now();
+        long after = Math.max(emptyNanos, unsentNanos);
         if (now - emptyNanos > BACKLOG_NANOS && channel instanceof EpollSocketChannel socket && socket.isActive()) {
             // Or requests that have waited in their sockets together would each seem to be later than the others'
             // fences.
             long agoMillis = Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS);
-            return new Sent(emptyNanos, polls.now() - agoMillis * 1_000_000);
+            return new Sent(after, polls.now() - agoMillis * 1_000_000);
         }
-        return new Sent(emptyNanos, now);
+        return new Sent(after, now);
+    }
+
+    /** To be called every {@link Pace#TICK}. */
+    void tick() {
+        if (bytesSinceEmpty < BACKLOG_BYTES
+                || !channel.isActive()
+                || (backlog.size() > QUEUED_TICKS && backlog.getLast().bytes == bytesSinceEmpty)) {
+            return;
+        }
+        backlog.add(new Progress(polls.now(), bytesSinceEmpty));
+        // Java's own sockets report half of what Linux allows them.
+        long reported = Objects.requireNonNullElse(channel.config().getOption(ChannelOption.SO_RCVBUF), 0);
+        receiverBytes = Math.max(receiverBytes, channel instanceof EpollSocketChannel ? reported : 2 * reported);
+        while (backlog.size() > QUEUED_TICKS
+                && bytesSinceEmpty - backlog.getFirst().bytes > SENDER_BYTES + receiverBytes) {
+            unsentNanos = backlog.remove().nanos;
+        }
     }
 
     void setReading(boolean reading) {
@@ -130,6 +170,7 @@ public final class InputAge extends ChannelInboundHandlerAdapter {
             emptyNanos = Math.max(emptyNanos, nanos);
             bytesSinceEmpty = 0;
             settledNanos = 0;
+            backlog.clear();
         }
     }
 }

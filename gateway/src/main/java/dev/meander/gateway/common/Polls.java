@@ -1,7 +1,6 @@
 package dev.meander.gateway.common;
 
 import dev.meander.protocol.Loop;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
@@ -18,11 +17,6 @@ public final class Polls {
 
     /** The loop polls between any two beats. One poll may be cut short, by a signal or by too many sockets, so the oldest counts. */
     private final long[] beats = new long[3];
-
-    /** When the worker's latest ticks were, oldest first. */
-    private final ArrayDeque<Long> ticks = new ArrayDeque<>();
-
-    private long horizon;
 
     /** Other threads ask for pauses. It is written last. */
     private volatile long latest;
@@ -47,14 +41,6 @@ public final class Polls {
         loop.schedule(now - polled() > beats.length * BEAT_NANOS ? 1 : BEAT_NANOS, this::beat);
     }
 
-    /** To be called every {@link Pace#TICK}, with how many ticks the {@link #horizon} lies back. */
-    void tick(long depth) {
-        ticks.add(loop.nanos());
-        while (ticks.size() > depth) {
-            horizon = ticks.remove();
-        }
-    }
-
     long now() {
         return loop.nanos();
     }
@@ -67,14 +53,6 @@ public final class Polls {
     /** A time before the task that now runs began, however long the loop has stood still in it. */
     long latest() {
         return latest;
-    }
-
-    /**
-     * No request counts as older. A long pipe never lets its socket run empty, and homes refuse a write that is older than they
-     * remember. It goes by ticks, so a pause does not move it.
-     */
-    long horizon() {
-        return horizon;
     }
 
     boolean hasPausedSince(long nanos) {

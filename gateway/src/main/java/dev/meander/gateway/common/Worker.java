@@ -65,9 +65,6 @@ public record Worker(
     public void tick() {
         List.copyOf(connections).forEach(Connection::tick);
         reads.tick();
-        // The other half is for the write's own wait.
-        var _ = backend.retentionMillis()
-                .thenAccept(known -> known.ifPresent(millis -> polls.tick(millis / 2 / Pace.TICK.toMillis())));
     }
 
     /** Reads an item, in its turn. */

@@ -41,6 +41,9 @@ final class DropRun {
     /** Well within the shortest term that rebalancing leaves a leader. */
     private static final long SAVE_NANOS = 100_000_000;
 
+    /** A drop that gets no further for so long has met an outage, and its caller may have given it up. */
+    private static final long HELD_UP_NANOS = 250_000_000;
+
     static final Failure OVERTAKEN = Wire.failure(
             Failure.Code.CONFLICT,
             Wire.OVERTAKEN,
@@ -60,6 +63,9 @@ final class DropRun {
 
     /** The drop with its fence, if that is being tested. */
     private @Nullable Drop late;
+
+    /** Until then it may count as prompt. One that came after its fence, or has changed its leader, never does. */
+    private long promptUntilNanos = Long.MIN_VALUE;
 
     private boolean overtaken;
 
@@ -91,14 +97,17 @@ final class DropRun {
     static DropRun begin(OwnerCalls calls, LayerHome home, Drop drop, long fence) {
         DropRun run = new DropRun(calls, home);
         run.want(drop, fence);
-        long askedMicros = run.services.clock().now();
-        run.round(ASK, List.of(Span.HOMES, Span.GROUND), _ -> {}, () -> run.checkFence(askedMicros));
+        if (run.services.clock().now() <= fence) {
+            run.promptUntilNanos = run.wantedNanos + run.services.map().failover().electionNanos();
+        }
+        run.round(ASK, List.of(Span.HOMES, Span.GROUND), _ -> {}, run::checkFence);
         return run;
     }
 
     static DropRun resume(OwnerCalls calls, LayerHome home, Cut own) {
         DropRun run = new DropRun(calls, home);
         run.own = own;
+        run.fence = own.getFence();
         run.highest = own.getProgress().getHighest();
         run.deleted = own.getProgress().getDeleted();
         Runnable next = switch (own.getProgress().getStep()) {
@@ -150,20 +159,25 @@ final class DropRun {
     }
 
     /**
-     * A gateway's drop that came after its fence, or has waited here for an outage, begins only if no other caller has written the layer
+     * A gateway's drop that came after its fence, or has been held up here, is made only if no other caller has written the layer
      * since. A prompt one is not tested, or a layer that is always being written could never be dropped.
      */
-    private void checkFence(long askedMicros) {
-        long outageMicros = services.map().failover().electionNanos() / 1000;
-        if (fence == 0 || Math.max(askedMicros, services.clock().now() - outageMicros) <= fence) {
-            closeFirst();
-            return;
-        }
-        late = own.getDrop().toBuilder().setFence(fence).build();
-        askIfOvertaken(late, this::closeFirst, this::refuse);
+    private boolean needsNoTest() {
+        return fence == 0
+                || (services.loop().nanos() <= promptUntilNanos && rounds.longestSilenceNanos() < HELD_UP_NANOS);
     }
 
-    private void askIfOvertaken(Drop fenced, Runnable ifNot, Runnable ifSo) {
+    private void checkFence() {
+        if (needsNoTest()) {
+            closeFirst();
+        } else {
+            askIfOvertaken(this::closeFirst, this::refuse);
+        }
+    }
+
+    private void askIfOvertaken(Runnable ifNot, Runnable ifSo) {
+        Drop fenced = own.getDrop().toBuilder().setFence(fence).build();
+        late = fenced;
         rounds.run(
                 List.of(Span.HOMES),
                 _ -> DropStepRequest.newBuilder().setStep(step(ASK).setDrop(fenced)),
@@ -171,12 +185,12 @@ final class DropRun {
                 () -> rounds.after(0, overtaken ? ifSo : ifNot));
     }
 
-    /** A write may have been saved between the first test and the closing of its home. None can be now. */
+    /** A write may have been saved before the closing of its home, which an outage can delay too. None can be now. */
     private void checkFenceAgain() {
-        if (late == null) {
+        if (late == null && needsNoTest()) {
             cutFirst();
         } else {
-            askIfOvertaken(late, this::cutFirst, this::callOff);
+            askIfOvertaken(this::cutFirst, this::callOff);
         }
     }
 
@@ -203,7 +217,7 @@ final class DropRun {
         own = own.toBuilder()
                 .setRun(services.loop().random().nextLong(1, Long.MAX_VALUE))
                 .build();
-        atOwnHome(step(CLOSE), this::close, _ -> stop());
+        atOwnHome(step(CLOSE).setFence(fence), this::close, _ -> stop());
     }
 
     private void close() {

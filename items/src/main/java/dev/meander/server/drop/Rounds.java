@@ -36,12 +36,21 @@ final class Rounds {
     /** What a range has last said against a step that is still to be taken. */
     String obstacle = "";
 
+    private long heardNanos;
+    private long longestSilenceNanos;
+
     /** @param ended once it is true, nothing more is sent or run */
     Rounds(OwnerCalls calls, LayerHome home, BooleanSupplier ended) {
         this.services = home.services();
         this.calls = calls;
         this.home = home;
         this.ended = ended;
+        this.heardNanos = services.loop().nanos();
+    }
+
+    /** The longest time so far in which no range has taken a step. */
+    long longestSilenceNanos() {
+        return Math.max(longestSilenceNanos, services.loop().nanos() - heardNanos);
     }
 
     /**
@@ -137,6 +146,8 @@ final class Rounds {
             Span span = Wire.span(result.getSpan());
             if (reply.hasDropStepReply() && !result.getPending() && span.contains(part.span.start())) {
                 steps++;
+                longestSilenceNanos = longestSilenceNanos();
+                heardNanos = services.loop().nanos();
                 home.rollback().hear(result.getDisksList());
                 home.leader().addHearsay(result.getDisksList());
                 obstacle = part.attempts > 0 ? "" : obstacle;

@@ -258,7 +258,7 @@ public final class HomeState implements RangeState {
         DropStepReply.Builder reply =
                 DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
         Drop drop = step.getDrop();
-        reply.setOvertaken(drop.getFence() != 0 && layerFences.stops(drop, highestVersion));
+        reply.setOvertaken(drop.getFence() != 0 && layerFences.writtenSince(drop.getLayer(), drop.getCaller(), drop.getFence(), highestVersion));
         Cut cut = cuts.of(drop, step.getRun());
         if (cut != null) {
             long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
@@ -344,7 +344,6 @@ public final class HomeState implements RangeState {
         if (command.hasForget()) {
             forgotten = Math.max(forgotten, command.getForget());
             cuts.forget(forgotten);
-            layerFences.forget(forgotten);
             inserts.forget(forgotten);
             ledger.forget(forgotten);
             return null;
@@ -407,6 +406,10 @@ public final class HomeState implements RangeState {
             highestVersion = cuts.version2.take(step, highestVersion, forgotten, fence);
         } else if (cuts.take(step, span, forgotten)) {
             highestVersion = Math.max(highestVersion, step.getVersion());
+            if (step.getVersion() != 0) {
+                Drop drop = step.getDrop();
+                layerFences.deleted(drop.getLayer(), drop.getCaller(), drop.getStamp());
+            }
             if (step.getEndsRestore()) {
                 fence.endUpTo(step.getVersion());
             }
@@ -462,7 +465,10 @@ public final class HomeState implements RangeState {
                 return NOT_DUE;
             }
             long version = nextVersion(batch.getClock());
-            List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, null), write, false, batch);
+            WriteFence last = WriteFence.of(row, forgotten);
+            layerFences.deleted(name.layer(), last.caller(), last.began());
+            List<Receipt> receipts = row.liveReceipts(forgotten, null);
+            receipts = write.caller() == 0 ? receipts : last.marking(receipts, nextVersion(0));
             return change(name, row, write, new HomeRow(HomeRow.NOWHERE, version, receipts), batch, changes);
         }
         Receipt last = row.receiptOf(write.client(), forgotten);
@@ -493,24 +499,29 @@ public final class HomeState implements RangeState {
                 || (write.ifAbsent() && exists)
                 || (write.needsItem() && !exists)
                 || (write.ifVersion() != 0 && (!exists || row.version() != write.ifVersion()));
-        if (!conflict
-                && WriteFence.hasWaited(write, batch.getClock())
-                && !(write.onlyAdds() && exists)
-                && (WriteFence.of(row, forgotten).stops(write) || cuts.overtakes(name, write))) {
+        boolean overtaken = !conflict && WriteFence.hasWaited(write, batch.getClock()) && isOvertaken(name, row, write);
+        if (overtaken && !(write.onlyAdds() && exists)) {
             return refusal(write.fence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
-        long earlier = highestVersion;
+        layerFences.met(write.caller(), highestVersion);
         highestVersion += write.folded();
         long version = nextVersion(leastVersion(write, batch.getClock()));
         if (!conflict) {
-            layerFences.saved(name, write.caller(), write.caller() == 0 ? version : write.began(), earlier);
+            layerFences.saved(name.layer(), write.caller(), write.caller() == 0 ? version : write.began());
+            if (write.change().isDeletion()) {
+                layerFences.deleted(name.layer(), write.caller(), version);
+            }
         }
         // A conflict gets a receipt too, or a delayed copy of the same request could still succeed.
         Receipt receipt = new Receipt(write.client(), write.stamp(), version, exists, conflict, write.fieldsAfter());
         if (!write.keyDigest().isEmpty()) {
             keys.add(write.keyDigest(), receipt, changes);
         }
-        List<Receipt> receipts = marked(row, row.liveReceipts(forgotten, receipt), write, !conflict, batch);
+        List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
+        if (write.caller() != 0) {
+            WriteFence before = WriteFence.of(row, forgotten);
+            receipts = (conflict ? before : before.after(write, overtaken)).marking(receipts, nextVersion(0));
+        }
         if (conflict || (write.change().isDeletion() && !row.exists()) || (write.restore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);
             return new Decision(result(receipt), null, exists, false);
@@ -526,14 +537,11 @@ public final class HomeState implements RangeState {
         return change(name, row, write, new HomeRow(to, version, deadline, receipts), batch, changes);
     }
 
-    /** With the row's next mark, if the write names a caller. One that saves nothing of its caller's leaves the fence as it is. */
-    private List<Receipt> marked(
-            HomeRow row, List<Receipt> receipts, WriteRecord write, boolean saves, HomeBatch batch) {
-        if (write.caller() == 0) {
-            return receipts;
-        }
-        WriteFence before = WriteFence.of(row, forgotten);
-        return (saves ? before.after(write, batch.getClock()) : before).marking(receipts, nextVersion(0));
+    /** The row and its layer each err only on the safe side, so the word of either lets the write pass. */
+    private boolean isOvertaken(ItemName name, HomeRow row, WriteRecord write) {
+        return cuts.overtakes(name, write) || (WriteFence.of(row, forgotten).stops(write) && (row.exists()
+                ? layerFences.writtenSince(name.layer(), write.caller(), write.fence(), highestVersion)
+                : layerFences.deletedSince(name.layer(), write.caller(), write.fence(), highestVersion)));
     }
 
     private Insertion insert(InsertRequest request, long clock, Changes changes) {
@@ -556,7 +564,7 @@ public final class HomeState implements RangeState {
                             && fence.admit(name, request.getRestore()) == null;
                     if (taken) {
                         highestVersion = row.version();
-                        layerFences.saved(name, 0, highestVersion, highestVersion);
+                        layerFences.saved(name.layer(), 0, highestVersion);
                         store(name, HomeRow.ABSENT, row, changes);
                     }
                     return taken;
@@ -707,6 +715,7 @@ public final class HomeState implements RangeState {
         boolean comparing = mend.getSetBack() && mend.getMark() == 0;
         rows.changedBefore(comparing ? highestVersion + 1 : nextVersion(mend.getMark()));
         forgotten = Math.max(forgotten, mend.getForgotten());
+        layerFences.doubt(highestVersion + 1);
         ledger.forget(forgotten);
         inserts.forget(forgotten);
     }

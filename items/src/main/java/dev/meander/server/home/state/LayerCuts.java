@@ -148,6 +148,7 @@ public final class LayerCuts {
                     .setDrop(drop)
                     .setRun(step.getRun())
                     .setVersion(step.getVersion())
+                    .setFence(step.getFence())
                     .build());
         }
         return isNew;

@@ -1,53 +1,104 @@
 package dev.meander.server.home.state;
 
-import dev.meander.protocol.ItemName;
-import dev.meander.wire.Drop;
 import dev.meander.wire.LayerWrites;
+import dev.meander.wire.LatestWrites;
 import dev.meander.wire.RangeMeta;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link WriteFence} is to a write, for a drop: when the latest write of each layer began, and whose it was. A home keeps this from
- * a gateway's first write or drop on. Any write that is not listed counts as another caller's, of every layer.
+ * When the latest write and the latest delete of each layer began, and whose they were. It is to a drop what {@link WriteFence} is to a
+ * write. And since it never expires, it speaks for a write that is older than rows remember, as those of a long pipeline are.
+ *
+ * <p>A home keeps this from a gateway's first write or drop on. It may name a write that there was not, and misses none.
  */
 final class LayerFences {
     private static final int MAX_LAYERS = 256;
 
+    /** No layer has this name. Its entry stands for all that have been pushed off the list. */
+    private static final String REST = "";
+
+    /** The caller whose write began last, and when the last of any other's did. */
     private static final class Latest {
         long caller;
         long began;
         long othersBegan;
 
-        long anyBegan() {
-            return Math.max(began, othersBegan);
+        void add(long writer, long itsBegan) {
+            if (writer == caller) {
+                began = Math.max(began, itsBegan);
+            } else if (itsBegan > began) {
+                othersBegan = began;
+                caller = writer;
+                began = itsBegan;
+            } else {
+                othersBegan = Math.max(othersBegan, itsBegan);
+            }
+        }
+
+        void addAll(LatestWrites more) {
+            add(more.getCaller(), more.getBegan());
+            add(0, more.getOthersBegan());
+        }
+
+        long ofOthersThan(long asker) {
+            return asker == caller ? othersBegan : began;
+        }
+
+        LatestWrites toWire() {
+            return LatestWrites.newBuilder()
+                    .setCaller(caller)
+                    .setBegan(began)
+                    .setOthersBegan(othersBegan)
+                    .build();
         }
     }
 
-    private final Map<String, Latest> byLayer = new LinkedHashMap<>();
+    /** A delete is among the writes too, unless it is an expiry or a drop. */
+    private record Layer(String name, Latest writes, Latest deletes) {
+        Layer(String name) {
+            this(name, new Latest(), new Latest());
+        }
 
-    /** No write that is not listed began later. 0 while none is listed yet. */
+        void addAll(LayerWrites more) {
+            writes.addAll(more.getWrites());
+            deletes.addAll(more.getDeletes());
+        }
+
+        long lastUsed() {
+            return Math.max(writes.began, deletes.began);
+        }
+
+        LayerWrites toWire() {
+            return LayerWrites.newBuilder()
+                    .setLayer(name)
+                    .setWrites(writes.toWire())
+                    .setDeletes(deletes.toWire())
+                    .build();
+        }
+    }
+
+    private final Map<String, Layer> byName = new LinkedHashMap<>();
+    private final Layer rest = new Layer(REST);
+
+    /** Up to this version, anyone may have written and deleted anything. 0 while no list is kept. */
     private long unlisted;
 
     LayerFences(RangeMeta meta) {
         unlisted = meta.getUnlistedWrites();
         for (LayerWrites saved : meta.getLayerWritesList()) {
-            Latest latest = new Latest();
-            latest.caller = saved.getCaller();
-            latest.began = saved.getBegan();
-            latest.othersBegan = saved.getOthersBegan();
-            byLayer.put(saved.getLayer(), latest);
+            (saved.getLayer().equals(REST) ? rest : listed(saved.getLayer())).addAll(saved);
         }
     }
 
     RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        byLayer.forEach((layer, latest) -> meta.addLayerWritesBuilder()
-                .setLayer(layer)
-                .setCaller(latest.caller)
-                .setBegan(latest.began)
-                .setOthersBegan(latest.othersBegan));
+        byName.values().forEach(layer -> meta.addLayerWrites(layer.toWire()));
+        if (rest.lastUsed() != 0) {
+            meta.addLayerWrites(rest.toWire());
+        }
         return meta.setUnlistedWrites(unlisted);
     }
 
@@ -58,44 +109,54 @@ final class LayerFences {
         }
     }
 
-    /**
-     * @param caller 0 for a client that is no gateway
-     * @param earlier the home's highest version before this write
-     */
-    void saved(ItemName name, long caller, long began, long earlier) {
-        met(caller, earlier);
-        if (unlisted == 0) {
-            return;
+    /** A recovery may have brought back writes up to this version, or lost them. */
+    void doubt(long version) {
+        unlisted = unlisted == 0 ? 0 : Math.max(unlisted, version);
+    }
+
+    /** @param caller 0 for a client that is no gateway */
+    void saved(String layer, long caller, long began) {
+        if (unlisted != 0) {
+            listed(layer).writes.add(caller, began);
         }
-        Latest latest = byLayer.get(name.layer());
-        if (latest == null) {
-            if (byLayer.size() == MAX_LAYERS) {
-                forget(Collections.min(byLayer.values(), Comparator.comparingLong(Latest::anyBegan))
-                        .anyBegan());
+    }
+
+    /** Items are gone, and with them any trace of writes that began up to this time. */
+    void deleted(String layer, long caller, long began) {
+        if (unlisted != 0) {
+            listed(layer).deletes.add(caller, began);
+        }
+    }
+
+    private Layer listed(String name) {
+        Layer layer = byName.get(name);
+        if (layer == null) {
+            if (byName.size() == MAX_LAYERS) {
+                Layer oldest = Collections.min(byName.values(), Comparator.comparingLong(Layer::lastUsed));
+                byName.remove(oldest.name);
+                rest.addAll(oldest.toWire());
             }
-            latest = new Latest();
-            byLayer.put(name.layer(), latest);
+            layer = new Layer(name);
+            byName.put(name, layer);
         }
-        if (latest.caller != caller) {
-            latest.othersBegan = latest.anyBegan();
-            latest.caller = caller;
-            latest.began = 0;
-        }
-        latest.began = Math.max(latest.began, began);
+        return layer;
     }
 
-    /** Takes the layers off the list that have had no later write. */
-    void forget(long version) {
-        if (byLayer.values().removeIf(latest -> latest.anyBegan() <= version)) {
-            unlisted = Math.max(unlisted, version);
-        }
+    /** Whether another caller may have saved a write of the layer that began after the fence. */
+    boolean writtenSince(String name, long caller, long fence, long highestVersion) {
+        Layer layer = byName.get(name);
+        return isPassed(layer == null ? null : layer.writes, rest.writes, caller, fence, highestVersion);
     }
 
-    boolean stops(Drop drop, long highestVersion) {
-        long fence = drop.getFence();
-        Latest latest = byLayer.get(drop.getLayer());
+    /** Whether such a write may have left an item of the layer deleted. */
+    boolean deletedSince(String name, long caller, long fence, long highestVersion) {
+        Layer layer = byName.get(name);
+        return isPassed(layer == null ? null : layer.deletes, rest.deletes, caller, fence, highestVersion);
+    }
+
+    private boolean isPassed(@Nullable Latest own, Latest ofRest, long caller, long fence, long highestVersion) {
         return (unlisted == 0 ? highestVersion : unlisted) > fence
-                || (latest != null
-                        && (latest.caller == drop.getCaller() ? latest.othersBegan : latest.anyBegan()) > fence);
+                || ofRest.ofOthersThan(caller) > fence
+                || (own != null && own.ofOthersThan(caller) > fence);
     }
 }

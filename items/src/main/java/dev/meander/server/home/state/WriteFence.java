@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The row keeps this as its <em>mark</em>: a receipt with the connection's number inverted in place of a client, {@code began} in place
  * of a stamp, and a version of its own. Only gateways' writes leave one. Once anything newer is in the row, that version stands for
  * both.
+ *
+ * <p>Marks expire, and a deleted item's row goes with them. A write may be older than that, since a pipeline can last for any time. A row
+ * then no longer says whose its last write was, nor whether a missing item was deleted since the fence, and assumes the worst. The write
+ * still passes if {@link LayerFences} shows that no other caller has written the layer since, or has deleted in it.
  */
 record WriteFence(long caller, long began) {
     static final Failure OVERTAKEN = Wire.failure(
@@ -35,14 +39,16 @@ record WriteFence(long caller, long began) {
     static final Failure TOO_OLD = Wire.failure(
             Failure.Code.CONFLICT,
             Wire.OVERTAKEN,
-            "the write waited in the gateway for longer than servers remember later ones (notes.retention-ms); send it again");
+            "the write waited in the gateway for longer than notes.retention-ms, and may now overwrite a later one of another connection; send it again if you still want it");
 
     /** Replicas drop what is forgotten at different times, so nothing older than that may count. */
     static WriteFence of(HomeRow row, long forgotten) {
         Receipt mark = markOf(row, forgotten);
-        return mark != null
-                ? new WriteFence(~mark.client(), mark.stamp())
-                : new WriteFence(0, Math.max(forgotten, lastSaved(row)));
+        if (mark != null) {
+            return new WriteFence(~mark.client(), mark.stamp());
+        }
+        long saved = lastSaved(row);
+        return new WriteFence(0, saved > forgotten ? saved : row.exists() ? row.version() : forgotten);
     }
 
     /** Null unless the row has one that is up to date. */
@@ -78,10 +84,9 @@ record WriteFence(long caller, long began) {
         return began > write.fence() && caller != write.caller();
     }
 
-    /** Once the write is saved. */
-    WriteFence after(WriteRecord write, long clock) {
-        boolean passed = !hasWaited(write, clock) || !stops(write);
-        return new WriteFence(passed ? write.caller() : 0, Math.max(began, write.began()));
+    /** Once the write is saved. One that only adds is saved even if it was overtaken. */
+    WriteFence after(WriteRecord write, boolean overtaken) {
+        return new WriteFence(overtaken ? 0 : write.caller(), Math.max(began, write.began()));
     }
 
     /** These receipts with this as their mark. Its version must be above all others of the row. */
