@@ -149,9 +149,16 @@ class WriteFenceScenarioTest {
         List<Message> lost = new ArrayList<>();
         stage.cluster.network.setCensor(
                 message -> message.getDropStep().getStep().getKind() == DropStep.Kind.CLOSE && lost.add(message)
-                        ? Message.getDefaultInstance()
+                        ? toTheOwnHome(message)
                         : message);
         return lost;
+    }
+
+    /** Its sender soon learns that it has not arrived, and tries again. */
+    private static Message toTheOwnHome(Message step) {
+        Message.Builder astray = step.toBuilder();
+        astray.getDropStepBuilder().setKey(Wire.of(LayerNames.homeKey("bikes")));
+        return astray.build();
     }
 
     private Name putInAnOpenHome(List<Message> lost) {
@@ -229,6 +236,7 @@ class WriteFenceScenarioTest {
         Write insert = Write.put("bikes", "old", 2, 2, new byte[0]).ifAbsent();
         assertThat(await(stage.client.client.batch(List.of(insert))).getFirst().saved())
                 .isFalse();
+        writeOtherItemsInEveryHome();
         heal.run();
 
         assertThat(caller.replies(1)).containsExactly(":1");
@@ -250,6 +258,17 @@ class WriteFenceScenarioTest {
         heal.run();
 
         assertThat(caller.replies(7)).containsExactly(":0", ":0", ":1", ":1", ":1", ":1", ":1");
+    }
+
+    /** Each of them may have been sent at any time in the pause. */
+    @Test
+    void aPipelineFromAPauseIsNotStoppedByItsOwnWrites() {
+        slow.loop.pause();
+        stage.world.runFor(SECONDS);
+        writeOtherItemsInEveryHome();
+        slow.loop.resume();
+
+        assertThat(caller.call("GEOADD bikes 3 3 old", "GEOADD bikes 4 4 old")).containsExactly(":0", ":0");
     }
 
     @Test
@@ -295,7 +314,8 @@ class WriteFenceScenarioTest {
         int commands = sendAfterAMinutesWork(
                 List.of("GEOADD lockers 1 1 a", "ZREM lockers a b", "GEOADD lockers 1 1 c"),
                 List.of("GEOADD bikes 3 3 old 3 3 new", "GEOADD lockers 2 2 a 2 2 b 2 2 c"));
-        other.call("GEOADD bikes 2 2 another", "ZREM vans a", "DEL trams");
+        writeOtherItemsInEveryHome();
+        other.call("ZREM vans a", "DEL trams");
 
         assertThat(caller.replies(commands)).endsWith(":1", ":2");
     }
@@ -427,6 +447,10 @@ class WriteFenceScenarioTest {
                 message.hasWrite() ? message.toBuilder().setLatestClock(1).build() : message);
 
         assertThat(caller.call("ZREM bikes old").getFirst()).startsWith("-ERR unavailable");
+    }
+
+    private void writeOtherItemsInEveryHome() {
+        other.call(IntStream.range(0, 100).mapToObj(i -> "GEOADD bikes 2 2 b" + i).toArray(String[]::new));
     }
 
     private AsyncClient onBehalf(long connection, long nanos) {
