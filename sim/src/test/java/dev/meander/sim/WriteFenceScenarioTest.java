@@ -450,7 +450,8 @@ class WriteFenceScenarioTest {
     }
 
     private void writeOtherItemsInEveryHome() {
-        other.call(IntStream.range(0, 100).mapToObj(i -> "GEOADD bikes 2 2 b" + i).toArray(String[]::new));
+        other.call(
+                IntStream.range(0, 100).mapToObj(i -> "GEOADD bikes 2 2 b" + i).toArray(String[]::new));
     }
 
     private AsyncClient onBehalf(long connection, long nanos) {

@@ -98,7 +98,8 @@ final class DropRun {
         DropRun run = new DropRun(calls, home);
         run.want(drop, fence);
         if (run.services.clock().now() <= fence) {
-            run.promptUntilNanos = run.wantedNanos + run.services.map().failover().electionNanos();
+            run.promptUntilNanos =
+                    run.wantedNanos + run.services.map().failover().electionNanos();
         }
         run.round(ASK, List.of(Span.HOMES, Span.GROUND), _ -> {}, run::checkFence);
         return run;

@@ -258,7 +258,8 @@ public final class HomeState implements RangeState {
         DropStepReply.Builder reply =
                 DropStepReply.newBuilder().setSpan(Wire.of(span)).setMark(highestVersion);
         Drop drop = step.getDrop();
-        reply.setOvertaken(drop.getFence() != 0 && layerFences.writtenSince(drop.getLayer(), drop.getCaller(), drop.getFence(), highestVersion));
+        reply.setOvertaken(drop.getFence() != 0
+                && layerFences.writtenSince(drop.getLayer(), drop.getCaller(), drop.getFence(), highestVersion));
         Cut cut = cuts.of(drop, step.getRun());
         if (cut != null) {
             long upTo = cut.getVersion() == 0 ? Long.MAX_VALUE : cut.getVersion();
@@ -539,9 +540,12 @@ public final class HomeState implements RangeState {
 
     /** The row and its layer each err only on the safe side, so the word of either lets the write pass. */
     private boolean isOvertaken(ItemName name, HomeRow row, WriteRecord write) {
-        return cuts.overtakes(name, write) || (WriteFence.of(row, forgotten).stops(write) && (row.exists()
-                ? layerFences.writtenSince(name.layer(), write.caller(), write.fence(), highestVersion)
-                : layerFences.deletedSince(name.layer(), write.caller(), write.fence(), highestVersion)));
+        return cuts.overtakes(name, write)
+                || (WriteFence.of(row, forgotten).stops(write)
+                        && (row.exists()
+                                ? layerFences.writtenSince(name.layer(), write.caller(), write.fence(), highestVersion)
+                                : layerFences.deletedSince(
+                                        name.layer(), write.caller(), write.fence(), highestVersion)));
     }
 
     private Insertion insert(InsertRequest request, long clock, Changes changes) {

@@ -1,7 +1,7 @@
 package dev.meander.server.home.state;
 
-import dev.meander.wire.LayerWrites;
 import dev.meander.wire.LatestWrites;
+import dev.meander.wire.LayerWrites;
 import dev.meander.wire.RangeMeta;
 import java.util.Collections;
 import java.util.Comparator;
