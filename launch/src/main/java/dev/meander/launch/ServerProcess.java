@@ -199,6 +199,7 @@ public final class ServerProcess extends Daemon {
                         running -> node.whyNotReady(running).isEmpty(),
                         "Waiting to reach other servers, and to catch up with them")) {
             log.info("Ready, {} ms after its start", uptime());
+            HugePages.start();
         }
     }
 
