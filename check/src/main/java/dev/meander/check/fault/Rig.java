@@ -28,6 +28,12 @@ public final class Rig implements AutoCloseable {
     private static final int HEAP_MEGABYTES = 512;
     private static final List<String> HEAP = List.of("-Xmx" + HEAP_MEGABYTES + "m");
 
+    /**
+     * The check's own process is the clients, the network and the stopwatch. Servers that are short of processor time must not take its
+     * share, or a call is late for a reason that is not being tested.
+     */
+    private static final List<String> BELOW_THE_CHECK = List.of("nice", "-n", "4");
+
     /** How far the proxies' ports are above the cluster's. */
     private static final int PROXY_PORTS = 100;
 
@@ -70,9 +76,11 @@ public final class Rig implements AutoCloseable {
         int proxy = port == 0 ? 0 : port + PROXY_PORTS + cluster.names().indexOf(server);
         cluster.advertise(server, switchboard.front(server, cluster.listenAddress(server), proxy));
         servers.add(server);
+        List<String> prefix = new ArrayList<>(BELOW_THE_CHECK);
         if (clocks != null) {
-            cluster.prefix(server, clocks.prefix(server));
+            prefix.addAll(clocks.prefix(server));
         }
+        cluster.prefix(server, prefix);
     }
 
     Clocks clocks() {
