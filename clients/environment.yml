@@ -1,0 +1,15 @@
+# What clients/test needs for Python.
+channels: [conda-forge]
+dependencies:
+  - python=3.11
+  - httpx=0.28
+  - httpx-sse=0.4
+  - geopandas-base=1
+  - pyproj
+  # The solver may otherwise pair the newest libsqlite with an ancient sqlite, which overwrites it.
+  - sqlite>=3.50
+  - pytest=9
+  - mypy=2.3
+  - ruff=0.16
+  - hatchling
+  - pip

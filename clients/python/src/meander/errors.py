@@ -1,0 +1,76 @@
+"""Why a call has failed."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from .results import Item, Saved
+
+
+class MeanderError(Exception):
+    """A call has failed. Unless this is an OutcomeUnknown, it has changed nothing."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        """The HTTP API's code, such as `invalid`, `overloaded` or `unavailable`."""
+        self.message = message
+        self.retry_after_s = 0.0
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same call may succeed later."""
+        return self.code in ("overloaded", "unavailable", "outcome_unknown")
+
+
+class Conflict(MeanderError):
+    """A write's condition did not hold."""
+
+    item: Item | None = None
+    """As it was just afterwards. The results of a batch have none."""
+
+
+class NotFound(MeanderError):
+    """There is no item to patch."""
+
+
+class CursorExpired(MeanderError):
+    """A feed or watch cannot go on without a gap. Start again into an empty copy."""
+
+
+class OutcomeUnknown(MeanderError):
+    """The write happens wholly or not at all."""
+
+    key: str | None = None
+    """Repeat the write with this key to learn its outcome, and to have it applied once."""
+
+
+class BatchError(Exception):
+    """Some writes of a batch have failed. The others are saved."""
+
+    def __init__(self, results: list[Saved | MeanderError]) -> None:
+        super().__init__(results)
+        self.results = results
+        """One for each write, in order."""
+
+    def __str__(self) -> str:
+        failures = [result for result in self.results if isinstance(result, MeanderError)]
+        return f"{len(failures)} of {len(self.results)} writes failed, the first with {failures[0]}"
+
+
+_BY_CODE = {
+    "conflict": Conflict,
+    "not_found": NotFound,
+    "cursor_expired": CursorExpired,
+    "outcome_unknown": OutcomeUnknown,
+}
+
+
+def error_of(reply: Mapping[str, Any]) -> MeanderError:
+    code = reply["error"]["code"]
+    error = _BY_CODE.get(code, MeanderError)(code, reply["error"]["message"])
+    if isinstance(error, Conflict) and "item" in reply:
+        error.item = Item.of(reply["item"])
+    return error

@@ -1,0 +1,218 @@
+/** The calls. */
+import { createParser, type EventSourceMessage } from "eventsource-parser";
+import type { FeatureCollection } from "geojson";
+import { requestIn, type Area, type Match } from "./areas.js";
+import { writeAll } from "./batches.js";
+import { asMeanderError, BatchError, errorOf, MeanderError, type ErrorReply } from "./errors.js";
+import { Attempts, Gateways, itemRequest, type Request, type Terms } from "./gateways.js";
+import { parse } from "./json.js";
+import { changeOf, eventOf, itemOf } from "./results.js";
+import type { ChangePage, ChangeRow, Item, Row, Saved, WatchEvent } from "./results.js";
+import { bodyOf, Doubt, requestOf, type Conditions, type Patch, type Put, type Write } from "./writes.js";
+
+const KEYS_KEPT_MS = 600_000;
+const FEED_WAIT_S = 10;
+const HEARTBEAT_MS = 6000;
+const PAGE_SIZE = 1000;
+
+export interface ClientOptions {
+  token?: string;
+  /** Default: 30,000. */
+  timeoutMs?: number;
+  /** Default: true. Without them, a write that may have happened is not repeated. */
+  requestKeys?: boolean;
+  /** In place of the global one, as for a proxy or a certificate of your own. */
+  fetch?: typeof fetch;
+}
+
+export interface CallOptions {
+  /** Ends the call with the signal's reason. */
+  signal?: AbortSignal;
+}
+
+type Reading = CallOptions & { values?: boolean };
+
+/** A call is repeated through other gateways until it has an outcome, or times out. */
+export class Client {
+  readonly #gateways: Gateways;
+  readonly #requestKeys: boolean;
+
+  constructor(urls: string | string[] = "http://localhost:7400", options: ClientOptions = {}) {
+    const { token, timeoutMs = 30_000, requestKeys = true, fetch = globalThis.fetch } = options;
+    if (!(timeoutMs > 0 && timeoutMs <= KEYS_KEPT_MS)) {
+      throw new RangeError(`timeoutMs must be above 0 and at most ${KEYS_KEPT_MS}, for which request keys are kept`);
+    }
+    this.#gateways = new Gateways([urls].flat(), token, timeoutMs, fetch);
+    this.#requestKeys = requestKeys;
+  }
+
+  /** Inserts the item, or replaces all of it. */
+  put(layer: string, id: string, put: Put): Promise<Saved & { version: string }> {
+    return this.#write({ ...put, op: "put", layer, id });
+  }
+
+  /** Changes only what is given. */
+  patch(layer: string, id: string, patch: Patch): Promise<Saved & { version: string }> {
+    return this.#write({ ...patch, op: "patch", layer, id });
+  }
+
+  delete(layer: string, id: string, conditions: Conditions = {}): Promise<Saved & { deleted: boolean }> {
+    return this.#write({ ...conditions, op: "delete", layer, id });
+  }
+
+  /** Any number of writes, not atomically. Those of one item apply in order. Throws a BatchError if any fails. */
+  async batch(writes: Iterable<Write>): Promise<Saved[]> {
+    const bodies = Array.from(writes, (write) => bodyOf(write, this.#newKey()));
+    const results = await writeAll(new Attempts(this.#gateways, { changes: true, once: !this.#requestKeys }), bodies);
+    if (results.some((result) => result instanceof MeanderError)) throw new BatchError(results);
+    return results as Saved[];
+  }
+
+  /** Deletes every item of the layer. */
+  async drop(layer: string): Promise<void> {
+    await this.#change({ method: "DELETE", path: "layers/-", params: { layer } }, new Doubt(undefined), true);
+  }
+
+  async get(layer: string, id: string, { signal, ...params }: Reading = {}): Promise<Item | undefined> {
+    try {
+      return itemOf(await this.#read<Row>(itemRequest("GET", layer, id, params), { signal }));
+    } catch (error) {
+      // A wrong URL is not found either.
+      const { code, message } = asMeanderError(error);
+      if (code === "not_found" && message.includes("has no item")) return undefined;
+      throw error;
+    }
+  }
+
+  /** The items in the area in no order, or with a limit the nearest of them, nearest first. */
+  async search(area: Area, { signal, ...params }: Match & Reading & { limit?: number } = {}): Promise<Item[]> {
+    const request = requestIn(area, undefined, { ...params, versions: true });
+    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+  }
+
+  /** Nearest first, a page at a time. An item that moves meanwhile may come twice, or not at all. */
+  nearest(area: Area, options: Match & Reading & { pageSize?: number } = {}): AsyncGenerator<Item> {
+    const { signal, pageSize = PAGE_SIZE, ...params } = options;
+    return this.#pages(requestIn(area, undefined, { ...params, limit: pageSize, versions: true }), signal);
+  }
+
+  async count(area: Area, { signal, ...params }: Match & CallOptions = {}): Promise<number> {
+    return (await this.#read<{ count: number }>(requestIn(area, "count", params), { signal })).count;
+  }
+
+  /** All of a layer, a page at a time. An item that exists throughout comes once, however it moves. */
+  items(layer: string, options: Reading & { pageSize?: number } = {}): AsyncGenerator<Item> {
+    const { signal, pageSize = PAGE_SIZE, ...params } = options;
+    return this.#pages(
+      { method: "GET", path: "layers/-/items", params: { ...params, layer, limit: pageSize } },
+      signal,
+    );
+  }
+
+  /** The number of items in each. */
+  async layers({ signal }: CallOptions = {}): Promise<Map<string, number>> {
+    type Reply = { layers: { layer: string; count: number }[] };
+    const { layers } = await this.#read<Reply>({ method: "GET", path: "layers" }, { signal });
+    return new Map(layers.map(({ layer, count }) => [layer, count]));
+  }
+
+  /**
+   * Every change from the cursor on. Without one: from now, or with `snapshot` every item first.
+   * It ends only with `follow: false`, once it has caught up.
+   */
+  async *changes(
+    options: Pick<Match, "layer"> & CallOptions & { cursor?: string; snapshot?: boolean; follow?: boolean } = {},
+  ): AsyncGenerator<ChangePage> {
+    const { signal, snapshot, follow = true, cursor: first, ...params } = options;
+    const waitS = follow ? FEED_WAIT_S : 0;
+    for (let cursor = first; ;) {
+      const start = cursor ? { cursor, wait_s: waitS } : { start: snapshot ? "snapshot" : undefined };
+      const request = { method: "GET", path: "changes", params: { ...params, ...start } };
+      type Reply = { changes: ChangeRow[]; cursor: string; more: boolean };
+      const reply = await this.#read<Reply>(request, { signal, waitMs: 1000 * waitS });
+      cursor = reply.cursor;
+      yield { changes: reply.changes.map(changeOf), cursor, more: reply.more };
+      if (!follow && !reply.more) return;
+    }
+  }
+
+  /** The items of an area, and then each that enters it, changes in it or leaves it. */
+  watch(area: Area, { signal, ...params }: Match & Reading & { cursor?: string } = {}): AsyncGenerator<WatchEvent> {
+    return this.#events(requestIn(area, "watch", params), signal);
+  }
+
+  /** Each item that enters or leaves one of these features. */
+  fences(
+    fences: FeatureCollection,
+    { signal, ...params }: Pick<Match, "layer"> & CallOptions & { cursor?: string } = {},
+  ): AsyncGenerator<WatchEvent> {
+    return this.#events({ method: "POST", path: "fences", params, body: fences }, signal);
+  }
+
+  #newKey(): string | undefined {
+    // randomUUID is missing on pages that are served without TLS.
+    return this.#requestKeys ? crypto.getRandomValues(new BigUint64Array(2)).join("-") : undefined;
+  }
+
+  async #write<T>(write: Write): Promise<T> {
+    const body = bodyOf(write, this.#newKey());
+    return this.#change(requestOf(body), new Doubt(body.key), body.key !== undefined);
+  }
+
+  async #change<T>(request: Request, doubt: Doubt, repeatable: boolean): Promise<T> {
+    const attempts = new Attempts(this.#gateways, { changes: true, once: !repeatable });
+    for (;;) {
+      try {
+        return await attempts.send<T>(request);
+      } catch (thrown) {
+        const error = asMeanderError(thrown);
+        const told = doubt.note(error);
+        if (!(await attempts.retry(error)) || (error.code === "outcome_unknown" && !repeatable)) throw told;
+      }
+    }
+  }
+
+  async #read<T>(request: Request, terms: Terms): Promise<T> {
+    const attempts = new Attempts(this.#gateways, terms);
+    for (;;) {
+      try {
+        return await attempts.send<T>(request);
+      } catch (error) {
+        if (!(await attempts.retry(asMeanderError(error)))) throw error;
+      }
+    }
+  }
+
+  async *#pages(request: Request, signal: AbortSignal | undefined): AsyncGenerator<Item> {
+    let after: string | undefined;
+    do {
+      const page = { ...request, params: { ...request.params, after } };
+      const reply = await this.#read<{ items: Row[]; next?: string }>(page, { signal });
+      yield* reply.items.map(itemOf);
+      after = reply.next;
+    } while (after);
+  }
+
+  async *#events(first: Request, signal: AbortSignal | undefined): AsyncGenerator<WatchEvent> {
+    const request = { ...first, params: { ...first.params }, headers: { Accept: "text/event-stream" } };
+    const attempts = new Attempts(this.#gateways, { signal, waitMs: HEARTBEAT_MS });
+    for (;;) {
+      try {
+        const messages: EventSourceMessage[] = [];
+        const parser = createParser({ onEvent: (message) => messages.push(message) });
+        for await (const part of attempts.stream(request)) {
+          parser.feed(part);
+          for (const { event, id = "", data } of messages.splice(0)) {
+            if (event === "error") throw errorOf(parse(data) as ErrorReply);
+            request.params.cursor = id;
+            yield eventOf(event, id, parse(data) as ChangeRow);
+            attempts.progressed();
+          }
+        }
+        throw new MeanderError("unavailable", "the gateway has ended the stream");
+      } catch (error) {
+        if (!(await attempts.retry(asMeanderError(error)))) throw error;
+      }
+    }
+  }
+}

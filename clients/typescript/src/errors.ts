@@ -1,0 +1,64 @@
+/** Why a call has failed. */
+import { itemOf, type Item, type Row, type Saved } from "./results.js";
+
+export type ErrorCode =
+  | "invalid"
+  | "unauthorized"
+  | "not_found"
+  | "conflict"
+  | "cursor_expired"
+  | "too_large"
+  | "overloaded"
+  | "unavailable"
+  | "outcome_unknown";
+
+/** A call has failed. Unless the code is `outcome_unknown`, it has changed nothing. */
+export class MeanderError extends Error {
+  override name = "MeanderError";
+  /** With `conflict`: the item as it was just afterwards. The results of a batch have none. */
+  item?: Item;
+  /** With `outcome_unknown`: repeat the write with this key to learn its outcome, and to have it applied once. */
+  key?: string;
+  retryAfterS = 0;
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+
+  /** Whether the same call may succeed later. */
+  get isTransient(): boolean {
+    return ["overloaded", "unavailable", "outcome_unknown"].includes(this.code);
+  }
+}
+
+/** Some writes of a batch have failed. The others are saved. */
+export class BatchError extends Error {
+  override name = "BatchError";
+
+  /** @param results one for each write, in order */
+  constructor(readonly results: (Saved | MeanderError)[]) {
+    const failures = results.filter((result) => result instanceof MeanderError);
+    super(`${failures.length} of ${results.length} writes failed, the first with: ${failures[0]?.message}`);
+  }
+}
+
+export interface ErrorReply {
+  error: { code: ErrorCode; message: string };
+  item?: Row;
+}
+
+export function errorOf(reply: ErrorReply): MeanderError {
+  const error = new MeanderError(reply.error.code, reply.error.message);
+  error.item = reply.item && itemOf(reply.item);
+  return error;
+}
+
+/** For a catch clause: anything else, such as the caller's abort, is thrown on. */
+export function asMeanderError(thrown: unknown): MeanderError {
+  if (thrown instanceof MeanderError) return thrown;
+  throw thrown;
+}

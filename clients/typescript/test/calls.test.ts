@@ -1,0 +1,123 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import { BatchError, Client, MeanderError, type ChangePage, type Conditions, type Write } from "meander-client";
+import { all, PATIENT, startGateway, tokenOf } from "./gateways.js";
+
+const { url } = await startGateway();
+const client = new Client(url, PATIENT);
+const here = { lat: 10, lon: 20 };
+const near = { ...here, radiusM: 5000 };
+
+test("any name is put, got and deleted", async () => {
+  const layer = randomUUID();
+  for (const name of [".", "..", "a/b?c=d&e#f +%2F", "東京😀\u2028"]) {
+    const { version } = await client.put(layer, name, { ...here, value: name });
+    assert.deepEqual(await client.get(layer, name), { layer, id: name, ...here, value: name, fields: {}, version });
+    assert.equal((await client.delete(layer, name, { key: name })).deleted, true);
+    assert.equal(await client.get(layer, name), undefined);
+  }
+});
+
+test("bytes and 64-bit numbers stay exact", async () => {
+  const layer = randomUUID();
+  const value = Uint8Array.of(255, 0);
+  await client.put(layer, "a", { ...here, value, fields: { sim: 2n ** 63n - 2n, small: 7 }, ttlS: 3600 });
+  const fields = { sim: 2n ** 63n - 1n, small: 7 };
+  assert.deepEqual((await client.patch(layer, "a", { add: { sim: 1 } })).fields, fields);
+  const [item] = await client.search(near, { layer });
+  assert.deepEqual([item?.value, item?.fields, item?.distanceM, typeof item?.ttlS], [value, fields, 0, "number"]);
+});
+
+test("a failed condition brings the item", async () => {
+  const layer = randomUUID();
+  const { version } = await client.put(layer, "a", { ...here, fields: { state: "free" }, ifAbsent: true });
+  await client.patch(layer, "a", { fields: { state: "taken" }, where: "state=free", ifVersion: version });
+  await assert.rejects(client.delete(layer, "a", { where: "state=free" }), (error: MeanderError) => {
+    return error.code === "conflict" && error.item?.fields.state === "taken";
+  });
+  await assert.rejects(client.delete(layer, "a", { ifVersion: version }), { code: "conflict" });
+  await assert.rejects(client.patch(layer, "b", { value: "x" }), { code: "not_found" });
+});
+
+test("mistakes are errors and change nothing", async () => {
+  const layer = randomUUID();
+  await client.put(layer, "a", { ...here, fields: { battery: 5 } });
+  await assert.rejects(client.patch(layer, "a", { fields: { battery: NaN } }), /battery is NaN/);
+  await assert.rejects(client.delete(layer, "a", { ifVerison: "1" } as Conditions), /ifVerison/);
+  await assert.rejects(new Client(`${url}/v1`).get(layer, "a"), { code: "not_found" });
+  assert.equal(await client.count(near, { layer, where: "battery=5" }), 1);
+});
+
+test("searches and pages find what a large batch wrote", async () => {
+  const layer = randomUUID();
+  const ids = Array.from({ length: 2500 }, (_, n) => String(n));
+  await client.batch(ids.map((id, n) => ({ op: "put", layer, id, lat: 10 + n / 1e5, lon: 20, fields: { n } })));
+  const idsOf = (items: { id: string }[]): string[] => items.map((item) => item.id);
+  assert.deepEqual(idsOf(await client.search(near, { layer, limit: 3, filter: "n > 4" })), ["5", "6", "7"]);
+  assert.deepEqual(idsOf(await all(client.nearest(near, { layer: [layer], pageSize: 500 }))), ids);
+  assert.deepEqual(idsOf(await all(client.items(layer))).sort(), ids.toSorted());
+  assert.equal((await client.search({ south: 9, west: 19, north: 10.000995, east: 21 }, { layer })).length, 100);
+  // prettier-ignore
+  const ring = [[19.999, 9], [20.001, 9], [20.001, 10.000995], [19.999, 10.000995], [19.999, 9]];
+  assert.equal(await client.count({ type: "Polygon", coordinates: [ring] }, { layer }), 100);
+  assert.equal((await client.layers()).get(layer), 2500);
+  await client.drop(layer);
+  assert.equal((await client.layers()).has(layer), false);
+});
+
+test("a batch may be larger than a request", async () => {
+  const put = { op: "put", layer: randomUUID(), lat: -40, value: "x".repeat(1_000_000) } as const;
+  assert.equal((await client.batch(Array.from({ length: 18 }, (_, i) => ({ ...put, id: `${i}`, lon: i })))).length, 18);
+});
+
+test("a batch goes on past a conflict", async () => {
+  const put: Write = { op: "put", layer: randomUUID(), id: "a", ...here, ifAbsent: true };
+  await assert.rejects(client.batch([put, put, { op: "delete", layer: put.layer, id: "a" }]), (error: BatchError) => {
+    const codes = error.results.map((result) => (result instanceof MeanderError ? result.code : "saved"));
+    assert.deepEqual(codes, ["saved", "conflict", "saved"]);
+    return true;
+  });
+});
+
+test("a feed gives the items and then each change", async () => {
+  const layer = randomUUID();
+  const opsOf = (pages: ChangePage[]): string[] => pages.flatMap((page) => page.changes.map((change) => change.op));
+  await client.put(layer, "a", here);
+  const pages = await all(client.changes({ layer, snapshot: true, follow: false }));
+  assert.deepEqual(opsOf(pages), ["put"]);
+  await client.put(layer, "b", here);
+  await client.drop(layer);
+  const cursor = pages.at(-1)?.cursor;
+  assert.deepEqual(opsOf(await all(client.changes({ layer, cursor, follow: false }))), ["put", "drop"]);
+});
+
+test("fences name the fence, and end with their signal", async () => {
+  const layer = randomUUID();
+  const geometry = { type: "Point" as const, coordinates: [20, 10] };
+  const features = [{ type: "Feature" as const, id: "dock", properties: { radius_m: 30 }, geometry }];
+  const end = new AbortController();
+  const seen: unknown[] = [];
+  const follow = async (): Promise<void> => {
+    for await (const event of client.fences({ type: "FeatureCollection", features }, { layer, signal: end.signal })) {
+      if (event.type === "ready")
+        await client.batch([10, 11].map((lat) => ({ op: "put", layer, id: "a", lat, lon: 20 })));
+      if ("fence" in event) seen.push([event.type, event.fence]);
+      if (event.type === "leave") end.abort();
+    }
+  };
+  await assert.rejects(follow, { name: "AbortError" });
+  assert.deepEqual(seen, [
+    ["enter", "dock"],
+    ["leave", "dock"],
+  ]);
+});
+
+test("a token goes over TLS", async () => {
+  const layer = randomUUID();
+  const { url } = await startGateway(true);
+  await new Client(url, { ...PATIENT, token: tokenOf("write") }).put(layer, "a", here);
+  const reader = new Client(url, { ...PATIENT, token: tokenOf("read") });
+  await assert.rejects(reader.delete(layer, "a"), { code: "unauthorized" });
+  assert.equal(await reader.count(near, { layer }), 1);
+});
