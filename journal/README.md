@@ -94,6 +94,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [The gateway](gateway.md) | A client on each thread, and our own writer of items (22 µs against 44). On an idle machine, 100 results by HTTP cost 12% to 17% less CPU than in Redis. |
 | [The write fence](write-fence.md) | The home refuses a write that has waited in a gateway, if another connection has written the item since. It replaces the guesses of the next entry. |
 | [Request keys](request-keys.md) | Receipts are appended to segments among a home's rows, and only the leader has an index. |
+| [Clients for Python and TypeScript](http-clients.md) | Written by hand over HTTP, since their value is in doubt, failover and resuming. They cost about what the bare HTTP library does. |
 | [Paused gateways](paused-gateways.md) | Replaced. The gateway refuses what waited, and servers refuse what comes late: 0 of 4,800 later writes undone, from 49 of 320. |
 | [Rights for each layer](grants.md) | Servers enforce grants, at 20 to 120 ns a call. Large counts take turns, so a small search beside eight takes 0.8 ms, not 6 to 9. |
 | [A client beside any libraries](shaded-client.md) | The archive alone has it shaded, under its plain name. A Spring Boot application tests it. |

@@ -56,3 +56,9 @@ These were read up to 520e49ba. No checker's rule was loosened, and the changes 
 | Deleted with their code | Tests of the old windows, the gateway's guesses, rival Kafka tasks, and cluster versions 2 and 3; four mutations of those guesses gave way to those of the fence. |
 
 Three promises are weaker. A write that a pipeline keeps unread for over 15 s is now a stated exception to the order of writes. A Redis pipeline's reads and writes of different members may take effect in either order. Writes that contend for one item may be refused.
+
+## The check starved its own clients
+
+A short `check` on four cores failed once: a write ended 1.11 s past its timeout, where 1 s is allowed. It was in the first seconds, while six cold servers wanted far more than the four cores, and one client thread of the check got no turn for over a second.
+0.6.0 is as short of time in that shape. The check's process is also the servers' network, so it is no fair stopwatch while they can starve it.
+Its servers now run at a lower priority, and no limit, load or fault has changed. In one pair of runs the latest call was 164 ms late with that, and 810 ms without. A client that really is starved still ends calls late, which stays a known issue.
