@@ -56,6 +56,10 @@ final class CallTable<C extends CallTable.Entry<C>> {
     private long lastId;
     private long lastSweptId;
 
+    long nextId() {
+        return lastId + 1;
+    }
+
     /** Gives it its number. */
     void add(C call) {
         call.id = ++lastId;

@@ -1,5 +1,6 @@
 package dev.meander.protocol;
 
+import dev.meander.wire.StepReply;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
@@ -51,6 +52,22 @@ public final class Calls {
     /** Takes the reply to a call as it has come, where any other consumer is given a flat one as a message. */
     public interface FlatReplies extends Consumer<Message> {
         void acceptFlat(FlatReply reply);
+    }
+
+    /** Takes the replies to the calls of a {@link StepBundle}, each by its place there. */
+    public interface BundleReplies {
+        void replied(int call, Message reply);
+
+        /** {@code server} is what the answer's own bundle says of the server as a whole. */
+        void answered(int call, StepAnswer answer, StepReply server);
+    }
+
+    /** The call at this place, after the bundle's own number. */
+    private record Bundled(long bundle, int place, BundleReplies replies) implements Consumer<Message> {
+        @Override
+        public void accept(Message reply) {
+            replies.replied(place, reply);
+        }
     }
 
     private static final class Call extends CallTable.Entry<Call> {
@@ -232,6 +249,32 @@ public final class Calls {
         connection.used = true;
         new FlatRequest(id, cluster, timeoutMs, grant, query, true).sendOn(connection.link);
         return id;
+    }
+
+    /** Makes the calls of the request's {@link StepBundle}. Each gets its one reply, as any other does. */
+    public void callTogether(String address, Message.Builder request, int count, long timeoutNanos, BundleReplies replies) {
+        long bundle = calls.nextId();
+        call(address, request, timeoutNanos, refusal -> {
+            for (int place = 0; place < count; place++) {
+                if (calls.remove(bundle + 1 + place) != null) {
+                    replies.replied(place, refusal);
+                }
+            }
+        });
+        Connection connection = connection(address);
+        long deadlineNanos = loop.nanos() + timeoutNanos;
+        for (int place = 0; place < count; place++) {
+            begin(connection, deadlineNanos, new Bundled(bundle, place, replies));
+        }
+    }
+
+    /** The call that a reply is for, if it still waits. A bundle can no longer be refused once one of its calls has a reply. */
+    private @Nullable Call end(long id) {
+        Call call = calls.remove(id);
+        if (call != null && call.onReply instanceof Bundled bundled) {
+            calls.remove(bundled.bundle);
+        }
+        return call;
     }
 
     private long begin(Connection connection, long deadlineNanos, Consumer<Message> onReply) {
@@ -419,9 +462,13 @@ public final class Calls {
                 return;
             }
             if (message.getCall() == 0 && cluster != 0 && message.getCluster() == cluster) {
-                onNews.accept(message);
+                if (message.hasStepReply()) {
+                    answered(message.getStepReply());
+                } else {
+                    onNews.accept(message);
+                }
             }
-            Call call = calls.remove(message.getCall());
+            Call call = end(message.getCall());
             if (call != null) {
                 call.onReply.accept(call.isForeign(message.getCluster()) ? otherCluster() : message);
             }
@@ -441,6 +488,16 @@ public final class Calls {
                 replies.acceptFlat(reply);
             } else {
                 call.onReply.accept(reply.toMessage());
+            }
+        }
+
+        private void answered(StepReply bundle) {
+            for (StepBundle.Answer each : StepBundle.answers(bundle)) {
+                Call call = end(each.call());
+                if (call != null) {
+                    Bundled bundled = (Bundled) call.onReply;
+                    bundled.replies.answered(bundled.place, each.answer(), bundle);
+                }
             }
         }
 

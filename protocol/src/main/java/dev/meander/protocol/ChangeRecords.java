@@ -12,7 +12,7 @@ public final class ChangeRecords {
     private ChangeRecords() {}
 
     public static boolean isEmpty(StepRequestOrBuilder request) {
-        return request.getRecords().isEmpty() && request.getStepsCount() == 0;
+        return request.getRecords().isEmpty() && request.getBundle().isEmpty() && request.getStepsCount() == 0;
     }
 
     /**
@@ -26,12 +26,33 @@ public final class ChangeRecords {
             steps.add(ChangeRecord.of(request.getSteps(i)));
         }
         Backing records = Backing.of(request.getRecords());
-        for (int at = records.from(); at < records.to(); ) {
-            ChangeRecord step = ChangeRecord.at(records.array(), at, records.to());
+        read(records.array(), records.from(), records.to(), steps);
+        return steps;
+    }
+
+    static void read(byte[] bytes, int from, int to, List<ChangeRecord> steps) {
+        for (int at = from; at < to; ) {
+            ChangeRecord step = ChangeRecord.at(bytes, at, to);
             steps.add(step);
             at = step.end();
         }
-        return steps;
+    }
+
+    public static int size(List<ChangeRecord> steps) {
+        int size = 0;
+        for (int i = 0; i < steps.size(); i++) {
+            size += steps.get(i).size();
+        }
+        return size;
+    }
+
+    /** Returns where they end. */
+    static int copy(List<ChangeRecord> steps, byte[] target, int from) {
+        int at = from;
+        for (int i = 0; i < steps.size(); at += steps.get(i++).size()) {
+            steps.get(i).copyTo(target, at);
+        }
+        return at;
     }
 
     /** The same as messages. */
@@ -47,14 +68,8 @@ public final class ChangeRecords {
             steps.forEach(step -> request.addSteps(step.toWire()));
             return request;
         }
-        int size = 0;
-        for (int i = 0; i < steps.size(); i++) {
-            size += steps.get(i).size();
-        }
-        byte[] records = new byte[size];
-        for (int i = 0, at = 0; i < steps.size(); at += steps.get(i++).size()) {
-            steps.get(i).copyTo(records, at);
-        }
+        byte[] records = new byte[size(steps)];
+        copy(steps, records, 0);
         return request.setRecords(UnsafeByteOperations.unsafeWrap(records));
     }
 

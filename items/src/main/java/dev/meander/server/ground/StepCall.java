@@ -1,50 +1,36 @@
 package dev.meander.server.ground;
 
-import dev.meander.protocol.ChangeRecord;
-import dev.meander.wire.Failure;
-import dev.meander.wire.Message;
-import dev.meander.wire.StepReply;
-import dev.meander.wire.StepRequest;
+import dev.meander.protocol.StepBundle;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.server.range.core.Replica;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import dev.meander.geo.Key;
+import dev.meander.wire.Failure;
+import dev.meander.wire.DiskProgress;
+import dev.meander.protocol.ChangeRecord;
+/**
+ * Steps for one range, which are carried out together with those of other calls, and whoever waits for the answer.
+ *
+ * @param generation as the sender knows it
+ * @param key one that the sender is to be told the owner of, if it is out of date
+ * @param bytes of the steps
+ * @param disks those of the voters of the steps' homes, and perhaps others
+ */
+public record StepCall(
+        long range, long generation, Key key, List<ChangeRecord> steps, int bytes, List<DiskProgress> disks, Reply reply) {
+    public interface Reply {
+        /** The sender is also to hear how far the disks of this replica's voters have got. */
+        void answer(StepAnswer answer, Replica replica);
 
-/** A request that is carried out together with others, its steps, and whoever waits for its reply. Only one from another server has the steps in it too. */
-public record StepCall(StepRequest request, List<ChangeRecord> steps, Consumer<Message.Builder> reply) {
-    public int bytes() {
-        int bytes = 0;
-        for (ChangeRecord step : steps) {
-            bytes += step.size();
-        }
-        return bytes;
+        void refuse(Failure failure);
     }
 
-    /** Gives each call the results of its own steps, and all other fields. {@code finish} may add to its reply. */
-    public static void answer(
-            List<StepCall> calls, StepReply.Builder all, BiConsumer<StepCall, StepReply.Builder> finish) {
-        if (calls.size() == 1) {
-            finish.accept(calls.getFirst(), all);
-            calls.getFirst().reply.accept(Message.newBuilder().setStepReply(all));
-            return;
-        }
-        StepReply common = all.clone().clearResults().clearForwards().build();
-        int next = 0;
-        int forwards = 0;
-        for (StepCall call : calls) {
-            StepReply.Builder part = common.toBuilder();
-            for (int i = 0; i < call.steps.size(); i++) {
-                StepReply.Result result = all.getResults(next++);
-                part.addResults(result);
-                if (result == StepReply.Result.FORWARD) {
-                    part.addForwards(all.getForwards(forwards++));
-                }
-            }
-            finish.accept(call, part);
-            call.reply.accept(Message.newBuilder().setStepReply(part));
-        }
+    /** For one that has come in a bundle, or needs no message at all. */
+    public static StepCall of(StepBundle.Call call, List<DiskProgress> disks, Reply reply) {
+        return new StepCall(call.range(), call.generation(), call.steps().getFirst().key(), call.steps(), call.bytes(), disks, reply);
     }
 
-    public static void refuse(List<StepCall> calls, Failure failure) {
-        calls.forEach(call -> call.reply.accept(Message.newBuilder().setFailure(failure)));
+    static void refuse(List<StepCall> calls, Failure failure) {
+        calls.forEach(call -> call.reply.refuse(failure));
     }
 }

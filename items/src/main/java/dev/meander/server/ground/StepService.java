@@ -1,5 +1,11 @@
 package dev.meander.server.ground;
 
+import dev.meander.protocol.StepBundle;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.wire.Message;
+import dev.meander.wire.DiskProgress;
+import java.util.function.Consumer;
+import dev.meander.server.base.Caller;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -47,15 +53,16 @@ public final class StepService {
 
     private static final long LEADER_POLL_NANOS = 4_000_000;
 
-    /** The calls that will share an entry. */
-    private static final class Gathering {
-        final List<StepCall> calls = new ArrayList<>(4);
-        int bytes;
-    }
-
     private final Services services;
     private final Replicas replicas;
-    private final Map<Long, Gathering> byRange = new HashMap<>();
+    private final StepAnswers answers;
+
+    /** The entries that still take calls. */
+    private final Map<Long, Entry> byRange = new HashMap<>();
+
+    /** Those that the next round proposes. */
+    private List<Entry> due = new ArrayList<>();
+
     private long surveyedNanos = Long.MIN_VALUE / 2;
     /** By the causal clock, or 0. */
     private long allWritableNanos;
@@ -69,6 +76,7 @@ public final class StepService {
     public StepService(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
+this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
     }
 
     /** The key whose owner must take this step. */
@@ -91,138 +99,98 @@ public final class StepService {
                 .build();
     }
 
-    public void handle(StepCall call) {
-        StepRequest request = call.request();
-        long range = request.getRange();
-        if (call.steps().isEmpty()) {
-            take(range, List.of(call), services.loop().nanos());
-            return;
-        }
-        replicas.rollback.hear(request.getDisksList());
-        if (Wire.anySender(request, sender -> replicas.rollback.isOldCopy(sender, request.getDisksList()))) {
-            StepCall.refuse(
-                    List.of(call),
-                    Wire.failure(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
-            return;
-        }
-        services.clusterTime().saw(request, call.steps());
-        Gathering gathering = byRange.get(range);
-        if (gathering == null || gathering.bytes >= FULL_BYTES) {
-            gathering = gather(range);
-        }
-        gathering.calls.add(call);
-        gathering.bytes += call.bytes();
-    }
-
-    private Gathering gather(long range) {
-        Gathering gathering = new Gathering();
-        byRange.put(range, gathering);
-        long began = services.loop().nanos();
-        Runnable propose = () -> replicas.batcher.add(() -> {
-            passed(ServerStage.GROUND_QUEUE, began);
-            byRange.remove(range, gathering);
-            take(range, gathering.calls, began + LEADER_WAIT_NANOS);
-        });
-        Replica replica = replicas.get(range);
-        long waitNanos =
-                replica == null ? 0 : replicas.loadEstimator.entryWaitNanos(replicas.loadEstimator.restNanos(replica));
-        if (waitNanos > 0) {
-            services.loop().schedule(waitNanos, propose);
-        } else {
-            propose.run();
-        }
-        return gathering;
-    }
-
-    private void passed(ServerStage stage, long beganNanos) {
-        services.counters().stages.record(stage, services.loop().nanos() - beganNanos);
-    }
-
-    private void take(long range, List<StepCall> calls, long waitEndNanos) {
-        Replica replica = replicas.get(range);
-        if (replica == null || replica.kind() != RangeKind.GROUND) {
-            calls.forEach(call -> StepCall.refuse(
-                    List.of(call), replicas.notHere(Wire.key(call.request().getKey()))));
-            return;
-        }
-        Leadership leader = replica.leadership().orElse(null);
-        Runnable again = () -> replicas.beforeFlush(() -> take(range, calls, waitEndNanos));
-        if (leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again))) {
-            return;
-        }
-        if (awaitLeader(replica, calls, waitEndNanos)) {
-            return;
-        }
-        if (leader == null) {
-            StepCall.refuse(calls, replica.notLeader());
-            return;
-        }
-        Failure obstacle = leader.obstacle();
-        if (obstacle == null) {
-            log(replica, leader, calls, waitEndNanos);
-        } else {
-            StepCall.refuse(calls, obstacle);
+    /** Takes a request for one range. */
+    public void handle(StepRequest request, List<ChangeRecord> steps, Consumer<Message.Builder> reply) {
+        StepCall call = new StepCall(
+                request.getRange(),
+                request.getGeneration(),
+                Wire.key(request.getKey()),
+                steps,
+                ChangeRecords.size(steps),
+                request.getDisksList(),
+                answers.alone(reply, request.getDisksCount() > 0));
+        if (steps.isEmpty()) {
+            Entry question = new Entry(call.range(), 0);
+            question.calls.add(call);
+            question.take();
+        } else if (hearDisks(request, reply)) {
+            gather(call, request.getTimeMs());
         }
     }
 
-    /** True if the range is between leaders, and the calls will be taken again soon. */
-    private boolean awaitLeader(Replica replica, List<StepCall> calls, long waitEndNanos) {
-        boolean waits = (replica.raft().leader() == 0 || replica.raft().transferring())
-                && services.loop().nanos() < waitEndNanos;
-        if (waits) {
-            services.loop()
-                    .schedule(
-                            LEADER_POLL_NANOS,
-                            () -> replicas.beforeFlush(() -> take(replica.id(), calls, waitEndNanos)));
-        }
-        return waits;
-    }
-
-    private void log(Replica replica, Leadership leader, List<StepCall> calls, long waitEndNanos) {
-        List<ChangeRecord> steps = new ArrayList<>();
-        for (StepCall call : calls) {
-            leader.addHearsay(call.request().getDisksList());
-            for (ChangeRecord step : call.steps()) {
-                steps.add(step);
-                if (!step.isBackground()) {
-                    leader.recordWrite(step.key());
-                }
+    /** Takes the calls of the request's bundle. */
+    public void handleBundle(StepRequest request, List<StepBundle.Call> calls, Caller caller) {
+        if (hearDisks(request, caller)) {
+            for (int i = 0; i < calls.size(); i++) {
+                StepCall.Reply reply = answers.bundled(caller, caller.call() + 1 + i);
+                gather(StepCall.of(calls.get(i), request.getDisksList(), reply), request.getTimeMs());
             }
         }
-        if (steps.isEmpty()) {
-            answer(replica, calls, StepReply.newBuilder());
-            return;
+    }
+
+    /** Takes a call of this server's own homes. */
+    public void handleOwn(StepBundle.Call call, List<DiskProgress> disks, StepAnswers.Local home) {
+        gather(StepCall.of(call, disks, answers.local(home)), 0);
+    }
+
+    /** False if the request has been refused for what they show. */
+    private boolean hearDisks(StepRequest request, Consumer<Message.Builder> reply) {
+        replicas.rollback.hear(request.getDisksList());
+        boolean old = Wire.anySender(request, sender -> replicas.rollback.isOldCopy(sender, request.getDisksList()));
+        if (old) {
+            reply.accept(Wire.failed(Failure.Code.UNAVAILABLE, "the disk of the home's leader is an old copy"));
         }
-        StepRequest.Builder all = ChangeRecords.put(
-                StepRequest.newBuilder().setKeepDeparted(true),
-                steps,
-                services.version().current());
-        Entry entry = new Entry(replica, calls, waitEndNanos);
-        if (!leader.propose(Command.newBuilder().setSteps(all).build(), entry, entry::lost)) {
-            entry.lost();
+        return !old;
+    }
+
+    private void gather(StepCall call, long senderMillis) {
+        services.clusterTime().saw(senderMillis, call.steps());
+        Entry entry = byRange.get(call.range());
+        if (entry == null || entry.bytes >= FULL_BYTES) {
+            entry = open(call.range());
+        }
+        entry.calls.add(call);
+        entry.bytes += call.bytes();
+    }
+
+    private Entry open(long range) {
+        Entry entry = new Entry(range, LEADER_WAIT_NANOS);
+        byRange.put(range, entry);
+        long waitNanos = replicas.loadEstimator.entryWaitNanos(entry.restNanos);
+        if (waitNanos > 0) {
+            services.loop().schedule(waitNanos, () -> proposeSoon(entry));
+        } else {
+            proposeSoon(entry);
+        }
+        return entry;
+    }
+
+    private void proposeSoon(Entry entry) {
+        due.add(entry);
+        if (due.size() == 1) {
+            replicas.batcher.add(this::proposeDue);
         }
     }
 
-    private void answer(Replica replica, List<StepCall> calls, StepReply.Builder all) {
-        if (Iterables.any(calls, call -> call.request().getDisksCount() > 0)) {
-            all.addAllDisks(replicas.rollback.progressOf(List.of(replica.raft().members())));
+    private void proposeDue() {
+        List<Entry> entries = due;
+        due = new ArrayList<>();
+        for (Entry entry : entries) {
+            entry.passed(ServerStage.GROUND_QUEUE);
+            byRange.remove(entry.range, entry);
+            entry.take();
         }
-        survey();
-        all.setAllWritable(allWritableNanos != 0)
-                .setNotesFull(replicas.postRestartRetention.chargedBytes(replica.changingState()) > mostNoteBytes);
-        all.setRestMicros((int) (replicas.loadEstimator.restNanos(replica) / 1000));
-        StepCall.answer(calls, all, (call, reply) -> addHints(call, replica, reply));
     }
 
     /** Brings a sender with an old descriptor up to date, for the range and for the keys that have left it. */
-    private void addHints(StepCall call, Replica replica, StepReply.Builder reply) {
-        StepRequest request = call.request();
-        if (request.getGeneration() != replica.descriptor().getGeneration()) {
-            Set<RangeHint> hints = new LinkedHashSet<>(Set.of(replica.hint()));
-            addRoute(Wire.key(request.getKey()), hints);
-            call.steps().forEach(step -> addRoute(step.key(), hints));
-            reply.addAllHints(hints);
+    private StepAnswer withHints(StepAnswer answer, StepCall call, Replica replica) {
+        if (call.generation() == replica.descriptor().getGeneration()) {
+            return answer;
         }
+        Set<RangeHint> hints = new LinkedHashSet<>(Set.of(replica.hint()));
+        addRoute(call.key(), hints);
+        call.steps().forEach(step -> addRoute(step.key(), hints));
+        return answer.withHints(List.copyOf(hints));
     }
 
     /** A moment ago by the causal clock, if every ground range here could take writes then. Otherwise 0. */
@@ -238,7 +206,7 @@ public final class StepService {
             Collection<Replica> ground = replicas.overlapping(Span.GROUND);
             long room = services.settings().noteBytes();
             boolean full = ground.stream()
-                            .mapToLong(replica -> replicas.postRestartRetention.chargedBytes(replica.state()))
+                            .mapToLong(replica -> replicas.postRestartRetention.chargedBytes(replica.changingState()))
                             .sum()
                     > room;
             mostNoteBytes = full ? room / 4 / ground.size() : Long.MAX_VALUE;
@@ -255,18 +223,102 @@ public final class StepService {
         }
     }
 
-    /** Calls that have been proposed together. */
-    private final class Entry implements Leadership.Outcome {
-        private final Replica replica;
-        private final List<StepCall> calls;
-        private final long proposedNanos = services.loop().nanos();
+    /** The calls that share an entry of one range's log, from the first of them until they are answered. */
+    private final class Entry implements Leadership.Outcome, Runnable {
+        final long range;
+        final List<StepCall> calls = new ArrayList<>(2);
+
+        /** That which the range asks of homes, if it holds a crowd. */
+        final long restNanos;
+
+        /** Until then it may wait to be told of a leader. */
         private final long waitEndNanos;
+
+        int bytes;
+        private @Nullable Replica replica;
+
+        /** When its present stage began. */
+        private long stageNanos = services.loop().nanos();
+
         private long heldBytes;
 
-        Entry(Replica replica, List<StepCall> calls, long waitEndNanos) {
-            this.waitEndNanos = waitEndNanos;
-            this.replica = replica;
-            this.calls = calls;
+        Entry(long range, long leaderWaitNanos) {
+            Replica found = replicas.get(range);
+            this.range = range;
+            this.waitEndNanos = stageNanos + leaderWaitNanos;
+            this.restNanos = found == null ? 0 : replicas.loadEstimator.restNanos(found);
+        }
+
+        /** Returns how long it has taken. */
+        long passed(ServerStage stage) {
+            long nanos = services.loop().nanos() - stageNanos;
+            services.counters().stages.record(stage, nanos);
+            stageNanos += nanos;
+            return nanos;
+        }
+
+        void take() {
+            Replica found = replicas.get(range);
+            if (found == null || found.kind() != RangeKind.GROUND) {
+                calls.forEach(call -> call.reply().refuse(replicas.notHere(call.key())));
+                return;
+            }
+            replica = found;
+            Leadership leader = found.leadership().orElse(null);
+            Runnable again = () -> replicas.beforeFlush(this::take);
+            if ((leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again))) || awaitLeader(found)) {
+                return;
+            }
+            if (leader == null) {
+                StepCall.refuse(calls, found.notLeader());
+                return;
+            }
+            Failure obstacle = leader.obstacle();
+            if (obstacle != null) {
+                StepCall.refuse(calls, obstacle);
+            } else if (bytes == 0) {
+                answer(StepReply.newBuilder());
+            } else {
+                log(leader);
+            }
+        }
+
+        /** True if the range is between leaders, and the calls will be taken again soon. */
+        private boolean awaitLeader(Replica found) {
+            boolean waits = (found.raft().leader() == 0 || found.raft().transferring())
+                    && services.loop().nanos() < waitEndNanos;
+            if (waits) {
+                services.loop().schedule(LEADER_POLL_NANOS, () -> replicas.beforeFlush(this::take));
+            }
+            return waits;
+        }
+
+        private void log(Leadership leader) {
+            List<ChangeRecord> steps = new ArrayList<>();
+            for (StepCall call : calls) {
+                leader.addHearsay(call.disks());
+                for (ChangeRecord step : call.steps()) {
+                    steps.add(step);
+                    if (!step.isBackground()) {
+                        leader.recordWrite(step.key());
+                    }
+                }
+            }
+            StepRequest.Builder all = ChangeRecords.put(
+                    StepRequest.newBuilder().setKeepDeparted(true), steps, services.version().current());
+            stageNanos = services.loop().nanos();
+            if (!leader.propose(Command.newBuilder().setSteps(all).build(), this, this)) {
+                run();
+            }
+        }
+
+        private void answer(StepReply.Builder results) {
+            Replica here = requireNonNull(replica);
+            survey();
+            boolean notesFull = mostNoteBytes != Long.MAX_VALUE
+                    && replicas.postRestartRetention.chargedBytes(here.changingState()) > mostNoteBytes;
+            StepAnswer.of(results, notesFull, (int) (restNanos / 1000))
+                    .divide(calls, call -> call.steps().size(), (call, own) -> call.reply().answer(withHints(own, call, here), here));
         }
 
         /** Items for which there is no room are let go, and their homes repeat the steps. */
@@ -294,16 +346,18 @@ public final class StepService {
         @Override
         public void accept(@Nullable Object result) {
             forwardedBytes -= heldBytes;
-            passed(ServerStage.GROUND_COMMIT, proposedNanos);
-            StepReply.Builder reply = (StepReply.Builder) requireNonNull(result);
+            StepReply.Builder results = (StepReply.Builder) requireNonNull(result);
             replicas.loadEstimator.stepsCompleted(
-                    replica, reply.getResultsCount(), services.loop().nanos() - proposedNanos);
-            answer(replica, calls, reply);
+                    requireNonNull(replica), results.getResultsCount(), passed(ServerStage.GROUND_COMMIT));
+            answer(results);
         }
 
-        void lost() {
+        /** Its leader will never know what became of it. */
+        @Override
+        public void run() {
             forwardedBytes -= heldBytes;
-            if (!awaitLeader(replica, calls, waitEndNanos)) {
+            heldBytes = 0;
+            if (!awaitLeader(requireNonNull(replica))) {
                 StepCall.refuse(calls, replica.notLeader());
             }
         }

@@ -36,6 +36,11 @@ public record Caller(
         return link.access() == Link.Access.GRANT;
     }
 
+    /** For another call that came in the same message. */
+    public Caller forCall(long other) {
+        return new Caller(link, other, cluster, version, warmth, clock, causalClock, ticket, onSent);
+    }
+
     /** Sends a message ahead of the reply. */
     public void sendEarly(Message.Builder news) {
         link.send(news.setCluster(cluster).build());

@@ -129,7 +129,7 @@ public final class ClusterTime {
      * For the steps that this server sends or takes. Their deadlines lag if their sender's copy does, or if
      * this one turns out to.
      */
-    public void saw(StepRequestOrBuilder request, List<ChangeRecord> steps) {
+    public void saw(long senderMillis, List<ChangeRecord> steps) {
         long first = Long.MAX_VALUE;
         long last = 0;
         for (ChangeRecord step : steps) {
@@ -140,7 +140,7 @@ public final class ClusterTime {
         }
         firstUnchecked = Math.min(firstUnchecked, first);
         firstRecent = Math.min(firstRecent, first);
-        long behind = last == 0 || request.getTimeMs() == 0 ? 0 : millis() - request.getTimeMs();
+        long behind = last == 0 || senderMillis == 0 ? 0 : millis() - senderMillis;
         if (behind > HARMLESS_LAG_MILLIS) {
             lags.add(TimeLags.of(first, last, behind));
         }

@@ -352,12 +352,16 @@ public final class RollbackDetector {
     }
 
     /** How far the disks of these voters have got. At their leader, that is past all that they have committed. */
-    public List<DiskProgress> progressOf(Collection<Members> groups) {
+    public List<DiskProgress> progressOf(Iterable<Members> groups) {
         // Twice for each write at light load, where a stream took 2% of the loop's time.
         List<DiskProgress> disks = new ArrayList<>();
         for (Members group : groups) {
             group.getVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
             group.getOldVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
+            if (disks.size() > progress.size()) {
+                // It has all that are known, and the other groups are far from the cache.
+                break;
+            }
         }
         return disks;
     }

@@ -1,7 +1,9 @@
 package dev.meander.server.transport;
 
+import dev.meander.protocol.Calls;
 import static dev.meander.server.base.Counters.Event.DETOURS;
 
+import java.util.stream.IntStream;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -73,6 +75,16 @@ public final class Detour {
 
     public void call(Message.Builder request, long timeoutNanos, Consumer<Message> onReply) {
         call(relay, request, timeoutNanos, onReply);
+    }
+
+    /** See {@link Calls#callTogether}. The way must be direct. */
+    public void callTogether(Message.Builder request, int count, long timeoutNanos, Calls.BundleReplies replies) {
+        String address = services.addressOf(node);
+        if (address != null) {
+            services.calls().callTogether(address, request, count, timeoutNanos, replies);
+        } else {
+            call(0, request, timeoutNanos, unsent -> IntStream.range(0, count).forEach(call -> replies.replied(call, unsent)));
+        }
     }
 
     /** Tries the next few of these relays. */

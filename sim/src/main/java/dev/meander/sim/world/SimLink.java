@@ -1,5 +1,8 @@
 package dev.meander.sim.world;
 
+import dev.meander.protocol.StepBundle;
+import java.util.List;
+import java.util.stream.Collectors;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
@@ -78,6 +81,7 @@ final class SimLink implements Link {
         }
     }
 
+    /** Taps and the censor see the messages that a bundle stands for. If the censor changes any, those are sent in its place. */
     private void send(byte[] bytes, Message sent, @Nullable Flat flat) {
         if (!opened) {
             throw new Violation("network", loop.computer + " sent on a link that had not opened");
@@ -85,7 +89,23 @@ final class SimLink implements Link {
         if (bytes.length > MAX_MESSAGE_BYTES) {
             throw new Violation("network", loop.computer + " sent a " + sent.getBodyCase() + " that no frame can hold");
         }
-        Message message = network.censor.apply(sent);
+        boolean bundle = !sent.getStep().getBundle().isEmpty() || !sent.getStepReply().getBundle().isEmpty();
+        if (!bundle) {
+            Message message = network.censor.apply(sent);
+            carry(bytes, message, flat != null && message.equals(sent) ? flat : null);
+            return;
+        }
+        world.count("flat.StepBundle");
+        List<Message> parts = StepBundle.spellOut(sent);
+        List<Message> censored = parts.stream().map(network.censor).toList();
+        if (censored.equals(parts)) {
+            carry(bytes, sent, null);
+        } else {
+            censored.forEach(part -> carry(part.toByteArray(), part, null));
+        }
+    }
+
+    private void carry(byte[] bytes, Message message, @Nullable Flat flat) {
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
@@ -94,8 +114,9 @@ final class SimLink implements Link {
         remote.tunnel.charge(bytes.length, sentAt == world.now());
         sentAt = world.now();
         if (!network.taps.isEmpty()) {
-            Message readable = Unframed.of(message);
+            for (Message readable : StepBundle.spellOut(Unframed.of(message))) {
             network.taps.forEach(tap -> tap.sent(loop.computer, remote, readable));
+}
         }
         if (peer == null) {
             return;
@@ -111,7 +132,7 @@ final class SimLink implements Link {
             }
             peer.enqueue(message, null, bytes.length);
         }
-        peer.enqueue(message, flat != null && message.equals(sent) ? flat : null, bytes.length);
+        peer.enqueue(message, flat, bytes.length);
     }
 
     @Override
@@ -256,6 +277,6 @@ final class SimLink implements Link {
     }
 
     private static String text(Message message) {
-        return TextFormat.printer().emittingSingleLine(true).printToString(Unframed.of(message));
+        return StepBundle.spellOut(Unframed.of(message)).stream().map(TextFormat.printer().emittingSingleLine(true)::printToString).collect(Collectors.joining(" + "));
     }
 }

@@ -1,8 +1,10 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.StepAnswer;
+import java.util.function.Consumer;
+import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Wire;
-import dev.meander.server.ground.StepCall;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
@@ -25,10 +27,17 @@ final class Combiner implements GroundLink.Waiter {
 
     private record Start(long node, long boot) {}
 
+    /** A call that is to be passed on. Only one from another server has its steps in the request too. */
+    record Passed(StepRequest request, List<ChangeRecord> steps, Consumer<Message.Builder> reply) {
+        int bytes() {
+            return ChangeRecords.size(steps);
+        }
+    }
+
     private final long self;
     private final GroundCaller caller;
     private final GroundLink link;
-    private Map<Long, List<StepCall>> byRange = new LinkedHashMap<>();
+    private Map<Long, List<Passed>> byRange = new LinkedHashMap<>();
     private int waitingBytes;
     private long restNanos;
     private boolean rested;
@@ -39,7 +48,7 @@ final class Combiner implements GroundLink.Waiter {
         this.link = link;
     }
 
-    void add(StepCall call) {
+    void add(Passed call) {
         if (link.isSilent() || waitingBytes > MAX_WAITING_BYTES) {
             decline(List.of(call));
             return;
@@ -80,15 +89,15 @@ final class Combiner implements GroundLink.Waiter {
         return byRange.isEmpty();
     }
 
-    private Map<Long, List<StepCall>> take() {
-        Map<Long, List<StepCall>> taken = byRange;
+    private Map<Long, List<Passed>> take() {
+        Map<Long, List<Passed>> taken = byRange;
         byRange = new LinkedHashMap<>();
         waitingBytes = 0;
         rested = false;
         return taken;
     }
 
-    private void send(List<StepCall> calls) {
+    private void send(List<Passed> calls) {
         StepRequest first = calls.getFirst().request();
         StepRequest.Builder all = StepRequest.newBuilder()
                 .setRange(first.getRange())
@@ -99,7 +108,7 @@ final class Combiner implements GroundLink.Waiter {
         Map<Start, DiskProgress> disks = new LinkedHashMap<>();
         List<ChangeRecord> steps = new ArrayList<>();
         int bytes = 0;
-        for (StepCall call : calls) {
+        for (Passed call : calls) {
             StepRequest request = call.request();
             all.setGeneration(Math.min(all.getGeneration(), request.getGeneration()));
             steps.addAll(call.steps());
@@ -122,20 +131,24 @@ final class Combiner implements GroundLink.Waiter {
                 reply -> replied(calls, reply));
     }
 
-    private void replied(List<StepCall> calls, Message reply) {
+    private void replied(List<Passed> calls, Message reply) {
         if (Detour.isLost(reply)) {
             decline(calls);
         } else if (reply.hasFailure()) {
-            StepCall.refuse(calls, reply.getFailure());
+            refuse(calls, reply.getFailure());
         } else {
             // A new piece asks for no rest until it has measured its rate.
             long asked = 1000L * reply.getStepReply().getRestMicros();
             restNanos = asked > 0 ? asked : restNanos;
-            StepCall.answer(calls, reply.getStepReply().toBuilder(), (_, _) -> {});
+            StepAnswer.of(reply.getStepReply()).divide(calls, call -> call.steps.size(), (call, own) -> call.reply.accept(own.toMessage(reply.getStepReply())));
         }
     }
 
-    private static void decline(List<StepCall> calls) {
-        StepCall.refuse(calls, Wire.failure(Failure.Code.IN_DOUBT, "the steps could not be passed on"));
+    private static void refuse(List<Passed> calls, Failure failure) {
+        calls.forEach(call -> call.reply.accept(Message.newBuilder().setFailure(failure)));
+    }
+
+    private static void decline(List<Passed> calls) {
+        refuse(calls, Wire.failure(Failure.Code.IN_DOUBT, "the steps could not be passed on"));
     }
 }

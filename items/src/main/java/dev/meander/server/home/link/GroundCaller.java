@@ -1,7 +1,11 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.StepBundle;
+import dev.meander.server.base.Caller;
+import java.util.Arrays;
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -52,6 +56,7 @@ public final class GroundCaller {
     private static final int LEAST_SERVERS_TO_TRUST = 17;
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
+private static final int RECENT_TARGETS = 1024;
 
     public interface Sender {
         /** A step that nobody waits for is dropped. */
@@ -69,12 +74,17 @@ public final class GroundCaller {
     final Forwarding forwarding;
     final CrowdRoutes crowds;
     private final Map<Long, GroundTarget> targets = new LinkedHashMap<>();
+
+    /** Some of those, by the low bits of their ids. A look here is one cache miss, and in the map three. */
+    private final @Nullable GroundTarget[] recent = new GroundTarget[RECENT_TARGETS];
+
     /** By node. A large cluster has too many ranges for one home to hear from each of them often. */
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
 
     private final Map<Long, GroundLink> links = new LinkedHashMap<>();
     private final List<GroundTarget> due = new ArrayList<>();
-    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private final List<RangeCall> ownCalls = new ArrayList<>();
+private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     private WritableGround reported = WritableGround.getDefaultInstance();
     private boolean flushDue;
 
@@ -107,22 +117,28 @@ public final class GroundCaller {
     }
 
     /** Takes a request that is for this server's ground, or that it is to pass on. */
-    public void receive(StepRequest request, Consumer<Message.Builder> reply) {
+    public void receive(StepRequest request, Caller caller) {
         List<ChangeRecord> steps;
+        List<StepBundle.Call> bundle;
         try {
             steps = ChangeRecords.of(request);
+            bundle = StepBundle.calls(request);
         } catch (IllegalArgumentException e) {
-            reply.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
+            caller.accept(Wire.failed(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        receive(new StepCall(request, steps, reply));
+        if (bundle.isEmpty()) {
+            receive(request, steps, caller);
+        } else {
+            local.handleBundle(request, bundle, caller);
+        }
     }
 
-    private void receive(StepCall call) {
-        if (call.request().getPassTo() == 0) {
-            local.handle(call);
+    private void receive(StepRequest request, List<ChangeRecord> steps, Consumer<Message.Builder> reply) {
+        if (request.getPassTo() == 0) {
+            local.handle(request, steps, reply);
         } else {
-            linkTo(call.request().getPassTo()).combine(call);
+            linkTo(request.getPassTo()).combine(new Combiner.Passed(request, steps, reply));
         }
     }
 
@@ -184,7 +200,20 @@ public final class GroundCaller {
     }
 
     private @Nullable GroundTarget existingTarget(ClusterMap.@Nullable Route route) {
-        return route == null ? null : targets.get(route.id());
+        if (route == null) {
+            return null;
+        }
+        int slot = slotOf(route.id());
+        GroundTarget target = recent[slot];
+        if (target == null || target.id != route.id()) {
+            target = targets.get(route.id());
+            recent[slot] = target;
+        }
+        return target;
+    }
+
+    private static int slotOf(long range) {
+        return Long.hashCode(range) & (RECENT_TARGETS - 1);
     }
 
     private boolean isDown(long range) {
@@ -222,7 +251,9 @@ public final class GroundCaller {
     public void tick(long nowNanos) {
         forwarding.tick();
         crowds.tick(nowNanos);
-        targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos));
+        if (targets.values().removeIf(target -> target.isIdle() && !target.heardLately(nowNanos))) {
+            Arrays.fill(recent, null);
+        }
         allWritableNanos.values().removeIf(writable -> nowNanos - writable >= ALL_WRITABLE_NANOS);
         links.values().removeIf(link -> link.isForgotten(nowNanos));
         List.copyOf(links.values()).forEach(link -> link.tick(nowNanos));
@@ -283,48 +314,74 @@ public final class GroundCaller {
         return links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
     }
 
+    /** The call goes with this flush, straight to the leader. */
+    void call(@Nullable GroundLink link, RangeCall call) {
+        if (link == null) {
+            ownCalls.add(call);
+        } else {
+            link.bundle(call);
+        }
+    }
+
+    /** In a message of its own. */
     void call(
             @Nullable GroundLink link,
             StepRequest.Builder request,
             List<ChangeRecord> steps,
             int stepBytes,
             Consumer<Message> onReply) {
-        List<Replica> homes = homesOf(steps);
-        request.addAllDisks(replicas.rollback.progressOf(
-                Lists.transform(homes, home -> home.raft().members())));
-        Consumer<Message> heard = reply -> {
-            List<DiskProgress> disks = reply.getStepReply().getDisksList();
-            replicas.rollback.hear(disks);
-            homes.forEach(home -> home.leadership().ifPresent(leader -> leader.addHearsay(disks)));
-            onReply.accept(reply);
-        };
+        request.addAllDisks(disksOf(List.of(steps)));
         if (link == null) {
-            receive(new StepCall(
-                    request.build(), steps, reply -> replicas.beforeFlush(() -> heard.accept(reply.build()))));
+            receive(request.build(), steps, reply -> replicas.beforeFlush(() -> {
+                replicas.rollback.hear(reply.getStepReply().getDisksList());
+                onReply.accept(reply.build());
+            }));
             return;
         }
         long sentNanos = services.loop().nanos();
         long ground = request.getPassTo() == 0 ? link.node : request.getPassTo();
         link.call(request, steps, stepBytes, reply -> {
-            allWritableNanos.compute(
-                    ground, (id, old) -> reply.getStepReply().getAllWritable() ? Long.valueOf(sentNanos) : null);
-            heard.accept(reply);
+            heard(ground, sentNanos, reply.getStepReply());
+            onReply.accept(reply);
         });
     }
 
-    private List<Replica> homesOf(List<ChangeRecord> steps) {
-        List<Replica> homes = new ArrayList<>();
-        for (ChangeRecord step : steps) {
-            Key key = Key.home(step.hash());
+    /** Takes what a server has said of itself, to a call that was sent then. */
+    void heard(long node, long sentNanos, StepReply server) {
+        if (server.getAllWritable()) {
+            allWritableNanos.put(node, sentNanos);
+        } else {
+            allWritableNanos.remove(node);
+        }
+        replicas.rollback.hear(server.getDisksList());
+    }
+
+    /** Has the next entries of the steps' homes say how far the ground's disks had got when it answered them. */
+    void relay(List<DiskProgress> disks, List<ChangeRecord> steps) {
+        Replica home = null;
+        for (int i = 0; i < steps.size(); i++) {
+            Key key = Key.home(steps.get(i).hash());
             // A home's steps come in a row.
-            if (homes.isEmpty() || !homes.getLast().span().contains(key)) {
-                Replica home = replicas.owning(key);
-                if (home != null && !homes.contains(home)) {
-                    homes.add(home);
+            if (home == null || !home.span().contains(key)) {
+                home = replicas.owning(key);
+                if (home != null) {
+                    home.leadership().ifPresent(leader -> leader.addHearsay(disks));
                 }
             }
         }
-        return homes;
+    }
+
+    /** How far those of the voters of the calls' homes have got. */
+    List<DiskProgress> disksOfHomes(List<RangeCall> calls) {
+        return disksOf(Lists.transform(calls, RangeCall::steps));
+    }
+
+    private List<DiskProgress> disksOf(List<List<ChangeRecord>> steps) {
+        // Looked up lazily, since in a small cluster the first home has all the disks.
+        return replicas.rollback.progressOf(FluentIterable.concat(steps).transform(step -> {
+            Replica home = replicas.owning(Key.home(step.hash()));
+            return home == null ? Members.getDefaultInstance() : home.raft().members();
+        }));
     }
 
     /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */
@@ -402,7 +459,7 @@ public final class GroundCaller {
         if (route == null) {
             return null;
         }
-        GroundTarget target = targets.get(route.id());
+        GroundTarget target = existingTarget(route);
         if (target == null) {
             target = new GroundTarget(services, this, route.hint(), key);
             targets.put(route.id(), target);
@@ -422,6 +479,12 @@ public final class GroundCaller {
         List<GroundTarget> flushing = List.copyOf(due);
         due.clear();
         flushing.forEach(GroundTarget::flush);
+        if (!ownCalls.isEmpty()) {
+            List<DiskProgress> disks = disksOfHomes(ownCalls);
+            replicas.rollback.hear(disks);
+            ownCalls.forEach(call -> local.handleOwn(call, disks, call));
+            ownCalls.clear();
+        }
         List<GroundLink> used = List.copyOf(dueLinks);
         dueLinks.clear();
         used.forEach(GroundLink::flush);

@@ -1,10 +1,16 @@
 package dev.meander.server.home.link;
 
+import static java.util.Objects.requireNonNull;
+import dev.meander.wire.StepReply;
+import dev.meander.protocol.StepBundle;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.protocol.Protocol;
+import org.jspecify.annotations.Nullable;
+import dev.meander.protocol.Calls;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
-import dev.meander.server.ground.StepCall;
 import dev.meander.server.range.LoadEstimator;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.Failure;
@@ -28,6 +34,9 @@ final class GroundLink implements Detour.Traveller {
     private static final int PACKET_BYTES = 2048;
 
     private static final int CALL_BYTES = 256;
+    /** A bundle takes no more calls once it has this much. */
+    private static final int FULL_BUNDLE_BYTES = 256 << 10;
+
     private static final long WATCH_NANOS = 500_000_000;
     private static final long SEEK_NANOS = 600_000_000;
     private static final long MIN_PING_GAP_NANOS = 100_000_000;
@@ -56,6 +65,13 @@ final class GroundLink implements Detour.Traveller {
     private final Set<Waiter> waiting = new LinkedHashSet<>();
     private final Set<Waiter> resting = new LinkedHashSet<>();
     private final Combiner combiner;
+
+    /** The calls that the next flush sends together. */
+    private @Nullable Bundle gathering;
+
+    /** What the last bundle of answers has said of the server. */
+    private StepReply heard = StepReply.getDefaultInstance();
+
     private long combinedNanos = Long.MIN_VALUE / 2;
     private long restEndNanos = Long.MIN_VALUE / 2;
     /** Those of some range on the server, which are likely to reach it. */
@@ -84,7 +100,7 @@ final class GroundLink implements Detour.Traveller {
     }
 
     /** Passes on a call of any server's homes. */
-    void combine(StepCall call) {
+    void combine(Combiner.Passed call) {
         wanted();
         combinedNanos = wantedNanos;
         combiner.add(call);
@@ -126,7 +142,7 @@ final class GroundLink implements Detour.Traveller {
 
     /** The bytes of steps that one range may send in this flush. The last step may pass it. */
     long room() {
-        return share > 0 ? share : window.room(services.loop().nanos());
+        return share > 0 ? share : Math.max(0, window.room(services.loop().nanos()) - (gathering == null ? 0 : gathering.bytes));
     }
 
     /** The target is flushed once there is room. */
@@ -154,7 +170,7 @@ final class GroundLink implements Detour.Traveller {
             questions.add(new Question(request, onReply));
         } else {
             // Steps that are passed on have the time of their homes.
-            services.clusterTime().saw(request, steps);
+            services.clusterTime().saw(request.getTimeMs(), steps);
             request.setTimeMs(
                     request.getTimeMs() != 0
                             ? request.getTimeMs()
@@ -165,10 +181,48 @@ final class GroundLink implements Detour.Traveller {
         caller.flushSoon(this);
     }
 
+    /** A relay passes on one call and its one reply. */
+    boolean takesBundles() {
+        return detour.isDirect() && services.version().current() >= Protocol.SINCE_0_7;
+    }
+
+    /** It goes with this flush, so it needs {@link #room}. */
+    void bundle(RangeCall call) {
+        services.clusterTime().saw(0, call.steps());
+        if (gathering == null) {
+            gathering = new Bundle();
+            caller.flushSoon(this);
+        }
+        gathering.calls.add(call);
+        gathering.bytes += call.bytes() + CALL_BYTES;
+        if (gathering.bytes >= FULL_BUNDLE_BYTES) {
+            sendBundle();
+        }
+    }
+
+    private void sendBundle() {
+        Bundle bundle = gathering;
+        if (bundle == null) {
+            return;
+        }
+        gathering = null;
+        StepRequest.Builder request = StepRequest.newBuilder()
+                .setSender(services.node())
+                .setTimeMs(services.clusterTime().millis())
+                .addAllDisks(caller.disksOfHomes(bundle.calls))
+                .setBundle(StepBundle.ofCalls(bundle.calls));
+        LinkWindow.Sent sent = window.sent(services.loop().nanos(), bundle.bytes + (sentInFlush ? 0 : PACKET_BYTES - CALL_BYTES), false);
+        sentInFlush = true;
+        bundle.sent = sent;
+        awaited.put(sent, lost -> bundle.calls.forEach(call -> call.refused(lost.getFailure())));
+        detour.callTogether(Message.newBuilder().setStep(request), bundle.calls.size(), services.map().failover().callNanos(), bundle);
+    }
+
     /** After the ranges have sent their steps. */
     void flush() {
         long now = services.loop().nanos();
-        combiner.flush();
+        sendBundle();
+combiner.flush();
         if (!questions.isEmpty() && (sentInFlush || window.mayAsk(now))) {
             questions.forEach(question -> awaited.put(send(question.request, 0), question.onReply));
             questions.clear();
@@ -227,6 +281,8 @@ final class GroundLink implements Detour.Traveller {
     }
 
     private LinkWindow.Sent send(StepRequest.Builder request, int stepBytes) {
+        // The window counts on the order of the calls.
+        sendBundle();
         long now = services.loop().nanos();
         boolean quick = ChangeRecords.isEmpty(request);
         LinkWindow.Sent call = window.sent(now, stepBytes + (sentInFlush ? CALL_BYTES : PACKET_BYTES), quick);
@@ -239,12 +295,16 @@ final class GroundLink implements Detour.Traveller {
         return call;
     }
 
-    private void replied(LinkWindow.Sent call, Message reply) {
+    private void note(LinkWindow.Sent call, Message reply) {
         if (Detour.isLost(reply)) {
             window.failed(call, services.loop().nanos());
         } else {
             window.answered(call, services.loop().nanos());
         }
+    }
+
+    private void replied(LinkWindow.Sent call, Message reply) {
+        note(call, reply);
         Consumer<Message> onReply = awaited.remove(call);
         if (onReply != null) {
             onReply.accept(reply);
@@ -298,5 +358,44 @@ final class GroundLink implements Detour.Traveller {
 
     private Message silence(Failure.Code code) {
         return Wire.failed(code, services.nameOf(node) + " does not answer").build();
+    }
+
+    /** Calls that have left together, and are answered one by one. */
+    private final class Bundle implements Calls.BundleReplies {
+        final List<RangeCall> calls = new ArrayList<>();
+        int bytes;
+        LinkWindow.@Nullable Sent sent;
+        private int ended;
+
+        @Override
+        public void replied(int call, Message reply) {
+            note(requireNonNull(sent), reply);
+            caller.heard(node, sent.nanos(), reply.getStepReply());
+            if (reply.hasFailure()) {
+                end(call).refused(reply.getFailure());
+            } else {
+                end(call).answered(StepAnswer.of(reply.getStepReply()), reply.getStepReply());
+            }
+            wake();
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // the very same message
+        public void answered(int call, StepAnswer answer, StepReply server) {
+            window.answered(requireNonNull(sent), services.loop().nanos());
+            if (server != heard) {
+                heard = server;
+                caller.heard(node, sent.nanos(), server);
+            }
+            end(call).answered(answer, server);
+            wake();
+        }
+
+        private RangeCall end(int call) {
+            if (++ended == calls.size()) {
+                awaited.remove(sent);
+            }
+            return calls.get(call);
+        }
     }
 }

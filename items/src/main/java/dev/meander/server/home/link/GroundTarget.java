@@ -1,5 +1,8 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.StepAnswer;
+import dev.meander.wire.Members;
+import dev.meander.protocol.ChangeRecord;
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
 import com.google.common.collect.Lists;
@@ -37,20 +40,58 @@ final class GroundTarget implements GroundLink.Waiter {
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    private static final class Call {
-        final long node;
+    private final class Call implements RangeCall {
+        final long node = leader.node();
+        final long generation = GroundTarget.this.generation;
+        final long sentNanos = services.loop().nanos();
         final boolean combined;
-        final long sentNanos;
         final List<Step> steps;
+        final int bytes;
 
-        Call(long node, boolean combined, long sentNanos, List<Step> steps) {
+        Call(boolean combined, List<Step> steps, int bytes) {
             this.combined = combined;
-            this.node = node;
-            this.sentNanos = sentNanos;
             this.steps = steps;
+            this.bytes = bytes;
+        }
+
+        @Override
+        public long range() {
+            return id;
+        }
+
+        @Override
+        public long generation() {
+            return generation;
+        }
+
+        @Override
+        public List<ChangeRecord> steps() {
+            return Lists.transform(steps, Step::change);
+        }
+
+        @Override
+        public int bytes() {
+            return bytes;
+        }
+
+        @Override
+        public void answered(StepAnswer answer, StepReply server) {
+            if (calls.remove(this)) {
+                caller.relay(server.getDisksList(), steps());
+                taken(this, answer);
+            }
+        }
+
+        @Override
+        public void refused(Failure failure) {
+            if (calls.remove(this)) {
+                GroundTarget.this.steps.addAll(steps);
+                GroundTarget.this.refused(this, failure);
+            }
         }
     }
 
+    final long id;
     private final Services services;
     private final GroundCaller caller;
     private final GroundLeader leader;
@@ -62,6 +103,12 @@ final class GroundTarget implements GroundLink.Waiter {
     private List<Step> steps = new ArrayList<>();
     private List<Probe> probes = new ArrayList<>();
     private RangeHint hint;
+
+    // Of the hint, which is several cache misses away.
+    private long generation;
+    private Members members;
+
+
     private Key key;
 
     /** Why the range last said that it was unavailable, until it has a leader again. */
@@ -86,7 +133,10 @@ final class GroundTarget implements GroundLink.Waiter {
         this.caller = caller;
         this.secondOpinion = new SecondOpinion(services, caller::relaysTo);
         this.window = caller.newWindow(LEAST_WRITES, WINDOW_NANOS);
-        this.hint = hint;
+        this.id = hint.getRange().getId();
+this.hint = hint;
+this.generation = hint.getRange().getGeneration();
+this.members = hint.getRange().getMembers();
         this.key = key;
         this.answeredNanos = services.loop().nanos();
         this.leader = new GroundLeader(services.loop(), hint, this::flushSoon);
@@ -131,13 +181,13 @@ final class GroundTarget implements GroundLink.Waiter {
         }
         window.congest(nowNanos);
         Failure behind = Overload.refuse(
-                services.counters(), WRITES_GROUND_BEHIND, "range " + id() + " is behind with its writes");
+                services.counters(), WRITES_GROUND_BEHIND, "range " + id + " is behind with its writes");
         // A batch waits out OVERLOADED but fails on UNAVAILABLE, which a range that is only new or slow must not get.
         return nowNanos - answeredNanos < services.map().failover().electionNanos()
                 ? behind
                 : cause != null
                         ? cause
-                        : Wire.failure(Failure.Code.UNAVAILABLE, "range " + id() + " has stopped taking writes");
+                        : Wire.failure(Failure.Code.UNAVAILABLE, "range " + id + " has stopped taking writes");
     }
 
     /** As of the range's last reply. */
@@ -162,11 +212,17 @@ final class GroundTarget implements GroundLink.Waiter {
         flushSoon();
     }
 
+    @SuppressWarnings("ReferenceEquality") // the very same hint
     void follow(RangeHint newer) {
+        if (newer == hint) {
+            return;
+        }
         if (newer.getTerm() > hint.getTerm() && newer.getLeader() != 0) {
             lead(newer.getLeader());
         }
         hint = newer;
+generation = newer.getRange().getGeneration();
+members = newer.getRange().getMembers();
     }
 
     void tick(long nowNanos) {
@@ -205,9 +261,6 @@ final class GroundTarget implements GroundLink.Waiter {
         }
     }
 
-    private long id() {
-        return hint.getRange().getId();
-    }
 
     private boolean mayCall() {
         return calls.isEmpty()
@@ -277,30 +330,28 @@ final class GroundTarget implements GroundLink.Waiter {
         long restNanos = caller.crowds.restNanos(key);
         long hop = restNanos == 0 || direct
                 ? leader.node()
-                : caller.crowds.firstHop(leader.node(), hint.getRange().getMembers(), this::isPrompt);
+                : caller.crowds.firstHop(leader.node(), members, this::isPrompt);
         GroundLink link = link(hop);
         if (link != null && restNanos > 0 && !rested) {
             link.rest(this, hop == leader.node() ? restNanos : caller.crowds.restBeforeCombinerNanos(restNanos));
             return;
         }
-        int sent = 0;
-        for (long room = link == null ? Long.MAX_VALUE : link.room(); room > 0 && sent < steps.size(); ) {
-            int from = sent;
+        for (long room = link == null ? Long.MAX_VALUE : link.room(); room > 0 && !steps.isEmpty(); ) {
+            int count = 0;
             int bytes = 0;
-            while (sent < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
-                bytes += steps.get(sent++).change().size();
+            while (count < steps.size() && bytes < Math.min(room, MAX_REQUEST_BYTES)) {
+                bytes += steps.get(count++).change().size();
             }
             room -= bytes;
-            sendSteps(link, hop != leader.node(), new ArrayList<>(steps.subList(from, sent)), bytes);
+            send(link, new Call(hop != leader.node(), takeSteps(count), bytes));
         }
-        steps.subList(0, sent).clear();
         if (link != null && !steps.isEmpty()) {
             link.await(this);
         }
     }
 
     private @Nullable GroundLink link(long to) {
-        return caller.link(to, hint.getRange().getMembers());
+        return caller.link(to, members);
     }
 
     private boolean isPrompt(long node) {
@@ -308,19 +359,29 @@ final class GroundTarget implements GroundLink.Waiter {
         return link == null || link.mayRelay();
     }
 
-    private void sendSteps(@Nullable GroundLink link, boolean combined, List<Step> batch, int bytes) {
-        Call call = new Call(leader.node(), combined, services.loop().nanos(), batch);
+    private List<Step> takeSteps(int count) {
+        List<Step> taken = steps;
+        if (count == taken.size()) {
+            steps = new ArrayList<>(2);
+        } else {
+            taken = new ArrayList<>(steps.subList(0, count));
+            steps.subList(0, count).clear();
+        }
+        return taken;
+    }
+
+    private void send(@Nullable GroundLink link, Call call) {
         calls.add(call);
-        StepRequest.Builder request = request(batch.getFirst().key()).setPassTo(combined ? call.node : 0);
-        caller.call(link, request, List.copyOf(Lists.transform(batch, Step::change)), bytes, reply -> {
-            if (!calls.remove(call)) {
-                return;
-            }
+        if (!call.combined && (link == null || link.takesBundles())) {
+            caller.call(link, call);
+            return;
+        }
+        StepRequest.Builder request = request(call.steps.getFirst().key()).setPassTo(call.combined ? call.node : 0);
+        caller.call(link, request, List.copyOf(call.steps()), call.bytes, reply -> {
             if (reply.hasFailure()) {
-                steps.addAll(batch);
-                refused(call, reply.getFailure());
+                call.refused(reply.getFailure());
             } else {
-                taken(call, reply.getStepReply());
+                call.answered(StepAnswer.of(reply.getStepReply()), reply.getStepReply());
             }
         });
     }
@@ -337,25 +398,28 @@ final class GroundTarget implements GroundLink.Waiter {
         }
     }
 
-    private void taken(Call call, StepReply reply) {
+    private void taken(Call call, StepAnswer answer) {
         long now = services.loop().nanos();
         heardNanos = Math.max(heardNanos, call.sentNanos);
         answeredNanos = now;
         pace.answered(call.sentNanos, now);
-        notesFull = reply.getNotesFull();
+        notesFull = answer.notesFull();
         direct &= call.combined;
-        caller.crowds.asked(hint.getRange(), 1000L * reply.getRestMicros(), now);
-        reply.getHintsList().forEach(services.map()::learn);
+        if (answer.restMicros() > 0) {
+            caller.crowds.asked(hint.getRange(), 1000L * answer.restMicros(), now);
+        }
+        answer.hints().forEach(services.map()::learn);
         int forwards = 0;
         for (int i = 0; i < call.steps.size(); i++) {
             Step step = call.steps.get(i);
+            StepReply.Result result = answer.result(i);
             admission.finished(1, step.beganNanos(), now);
-            if (reply.getResults(i) == StepReply.Result.NOT_HERE) {
+            if (result == StepReply.Result.NOT_HERE) {
                 caller.forwarding.send(step);
-            } else if (reply.getResults(i) == StepReply.Result.FORWARD) {
-                caller.forwarding.forward(step, reply.getForwards(forwards++));
+            } else if (result == StepReply.Result.FORWARD) {
+                caller.forwarding.forward(step, answer.forwards().get(forwards++));
             } else if (step.sender().isWaiting()) {
-                step.sender().stepped(reply.getResults(i), reply.getFloor());
+                step.sender().stepped(result, answer.floor());
             }
         }
         if (!steps.isEmpty()) {
@@ -366,8 +430,8 @@ final class GroundTarget implements GroundLink.Waiter {
     private void sendProbe(long asked) {
         probing = true;
         probedNanos = services.loop().nanos();
-        if (!probes.isEmpty() && caller.lacksMajorityHere(id())) {
-            secondOpinion.seek(hint.getRange().getMembers(), request(key));
+        if (!probes.isEmpty() && caller.lacksMajorityHere(id)) {
+            secondOpinion.seek(members, request(key));
         }
         caller.call(link(asked), request(key), List.of(), 0, reply -> probed(asked, reply));
     }
@@ -390,7 +454,7 @@ final class GroundTarget implements GroundLink.Waiter {
         survey();
         for (Probe probe : waiting) {
             ClusterMap.Route route = services.map().route(probe.key);
-            if (route != null && route.range().getId() == id()) {
+            if (route != null && route.range().getId() == id) {
                 probe.verdict.accept(null);
             } else {
                 caller.route(probe);
@@ -406,7 +470,7 @@ final class GroundTarget implements GroundLink.Waiter {
                 services.loop().nanos() - probe.beganNanos
                         > services.map().failover().electionNanos(),
                 secondOpinion.disputes()
-                        || caller.isServedElsewhere(hint.getRange().getMembers()));
+                        || caller.isServedElsewhere(members));
         if (refusal == null) {
             caller.route(probe);
         } else {
@@ -423,7 +487,7 @@ final class GroundTarget implements GroundLink.Waiter {
         long term = hint.getTerm();
         failure.getHintsList().forEach(services.map()::learn);
         ClusterMap.Route route = services.map().route(key);
-        if (route != null && route.range().getId() == id()) {
+        if (route != null && route.range().getId() == id) {
             follow(route.hint());
         }
         if (failure.getCode() == Failure.Code.UNAVAILABLE) {
@@ -442,8 +506,8 @@ final class GroundTarget implements GroundLink.Waiter {
 
     private StepRequest.Builder request(Key about) {
         return StepRequest.newBuilder()
-                .setRange(id())
-                .setGeneration(hint.getRange().getGeneration())
+                .setRange(id)
+                .setGeneration(generation)
                 .setKey(Wire.of(about))
                 .setSender(services.node());
     }
