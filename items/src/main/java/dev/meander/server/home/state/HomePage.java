@@ -56,21 +56,34 @@ final class HomePage {
                 + Integer.BYTES * slots.length;
     }
 
-    /** Reads the slot where a search for this key starts and the page's parts, and returns something that depends on them. */
-    long touch(long key) {
-        return slots[firstSlot(key)] + rows.touch() + receipts.touch() + deadlines.earliest();
+    // For a RowPrefetch, in this order. Each reads what the next one needs, and returns something that depends on that.
+
+    int touchParts() {
+        return slots.length + rows.end() + receipts.count() + (int) deadlines.earliest();
     }
 
-    /** Likewise for the row that the key most likely leads to, and its receipts. */
-    long touchRow(long key) {
+    int touchSlot(long key) {
+        return slots[firstSlot(key)] + rows.touch() + receipts.touch();
+    }
+
+    /** The address that the key most likely leads to, or -1. */
+    int likelyRow(long key) {
         int tag = (int) key << addressBits;
         for (int i = firstSlot(key); slots[i] != 0; i = nextSlot(i)) {
             int untagged = slots[i] ^ tag;
             if (untagged >>> addressBits == 0) {
-                return rows.version(untagged - 1) + receipts.touch(untagged - 1);
+                return untagged - 1;
             }
         }
-        return 0;
+        return -1;
+    }
+
+    long touchWayTo(int at) {
+        return rows.touchWayTo(at) + receipts.touch(at);
+    }
+
+    long touchRow(int at) {
+        return rows.touchRow(at);
     }
 
     boolean has(long key, byte[] name) {

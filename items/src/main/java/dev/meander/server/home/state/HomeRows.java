@@ -24,6 +24,9 @@ import java.util.Map;
 public final class HomeRows {
     private static final int SWEEP_PAGES = 8;
 
+    /** A sweep reads every receipt, however few have expired. */
+    private static final int SWEEPS_PER_RETENTION = 4;
+
     /** Rows that are about to expire stay, up to this many, since finding them again takes a walk of the home. */
     private static final int MAX_KEPT_DUE = 8192;
 
@@ -188,7 +191,7 @@ public final class HomeRows {
     boolean sweep(long forgotten, Changes changes) {
         // Until a delete is on the disk, its row must hide the item that is there.
         long expired = Math.min(forgotten, clean());
-        if (sweepAt >= span.end().cell() && sweptFor < expired) {
+        if (sweepAt >= span.end().cell() && sweptFor < expired && expired - sweptFor >= (durable - expired) / SWEEPS_PER_RETENTION) {
             sweptFor = expired;
             sweepAt = span.start().cell();
         }

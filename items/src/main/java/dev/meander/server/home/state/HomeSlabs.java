@@ -18,7 +18,7 @@ final class HomeSlabs {
     private static final int SLAB_BYTES = 1 << SLAB_SHIFT;
 
     private static final int SLAB_OVERHEAD_BYTES = 20;
-    private static final int SLABS_PER_LINE = 8;
+    private static final int USUAL_ROW_BYTES = 36;
     private static final int CELL = 2;
     private static final int VERSION = 10;
     private static final int NAME = 18;
@@ -43,13 +43,20 @@ final class HomeSlabs {
         return end;
     }
 
-    /** Reads the list of slabs, and returns something that depends on it. */
+    /** Reads the head of the list of slabs, and returns something that depends on it. */
     int touch() {
-        int touched = 0;
-        for (int i = 0; i < slabs.length; i += SLABS_PER_LINE) {
-            touched += slabs[i] == null ? 0 : 1;
-        }
-        return touched;
+        return slabs.length;
+    }
+
+    /** Likewise for its entry that leads to this row. */
+    int touchWayTo(int at) {
+        return slab(at) == null ? 0 : 1;
+    }
+
+    /** Likewise for both ends of a row with an id of the usual length. */
+    int touchRow(int at) {
+        byte[] slab = slab(at);
+        return slab[offset(at)] + slab[Math.min(offset(at) + USUAL_ROW_BYTES, SLAB_BYTES) - 1];
     }
 
     int memoryBytes() {

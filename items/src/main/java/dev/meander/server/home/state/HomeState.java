@@ -1,5 +1,6 @@
 package dev.meander.server.home.state;
 
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -49,6 +50,9 @@ public final class HomeState implements RangeState {
 
     /** For one name. They may last for any time, and its row must not grow without bound. */
     private static final int MAX_RECEIPTS_AHEAD = 64;
+
+    /** An entry with less has too few writes to overlap their cache misses by itself. */
+    private static final int SMALL_ENTRY_BYTES = 2 << 10;
 
     private static final Decision CROWDED =
             refusal(Failure.Code.STALE_STAMP, "too many clients' stamps for this item are ahead of the servers' clock");
@@ -384,14 +388,32 @@ public final class HomeState implements RangeState {
         for (int i = 0; i < again; i++) {
             decisions[i] = renumber(batch.getAgain(i), batch.getClock(), changes);
         }
-        ItemName[] names = new ItemName[writes.size()];
-        Arrays.setAll(names, i -> writes.get(i).name());
-        table().prefetch(names);
-        for (int i = 0; i < names.length; i++) {
-            decisions[again + i] =
-                    span.contains(names[i].homeKey()) ? decide(names[i], writes.get(i), batch, changes) : MISROUTED;
+        for (int i = 0; i < writes.size(); i++) {
+            if (i % RowPrefetch.CAPACITY == 0 && writes.size() > 1) {
+                prefetchRows(writes.subList(i, Math.min(writes.size(), i + RowPrefetch.CAPACITY)));
+            }
+            ItemName name = writes.get(i).name();
+            decisions[again + i] = span.contains(name.homeKey()) ? decide(name, writes.get(i), batch, changes) : MISROUTED;
         }
         return decisions;
+    }
+
+    @Override
+    public void prefetch(List<Command> next) {
+        List<WriteRecord> writes = new ArrayList<>();
+        for (Command command : next) {
+            HomeBatch batch = command.getHome();
+            if (batch.getWritesCount() == 0 && batch.getRecords().size() < SMALL_ENTRY_BYTES) {
+                writes.addAll(WriteRecords.of(batch));
+            }
+        }
+        prefetchRows(writes);
+    }
+
+    private void prefetchRows(List<WriteRecord> writes) {
+        RowPrefetch prefetch = new RowPrefetch(writes.size());
+        writes.forEach(write -> prefetch.add(table(), write.change().hash()));
+        prefetch.run();
     }
 
     private void take(DropStep step, Changes changes) {

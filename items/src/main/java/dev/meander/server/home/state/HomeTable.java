@@ -31,8 +31,6 @@ public final class HomeTable {
     /** No row has an earlier deadline. */
     private long earliestDeadline = Long.MAX_VALUE;
 
-    @SuppressWarnings("UnusedVariable") // keeps the reads in prefetch from being optimised away
-    private long sink;
 
     /** For the keys whose cell is from {@code start} up to {@code end}. */
     HomeTable(long start, long end) {
@@ -52,44 +50,12 @@ public final class HomeTable {
         return memoryBytes + 4L * directory.length;
     }
 
-    /** Has the cache misses of these names' searches overlap, rather than come one after another. */
-    void prefetch(ItemName[] names) {
-        for (ItemName name : names) {
-            prefetchPage(name);
-        }
-        for (ItemName name : names) {
-            prefetchRow(name);
-        }
+    boolean covers(long key) {
+        return key >= start && key < end;
     }
 
-    /** The same for names of several homes, each with its table if there is one. */
-    public static void prefetch(@Nullable HomeTable[] tables, ItemName[] names) {
-        for (int i = 0; i < names.length; i++) {
-            HomeTable table = tables[i];
-            if (table != null) {
-                table.prefetchPage(names[i]);
-            }
-        }
-        for (int i = 0; i < names.length; i++) {
-            HomeTable table = tables[i];
-            if (table != null) {
-                table.prefetchRow(names[i]);
-            }
-        }
-    }
-
-    private void prefetchPage(ItemName name) {
-        long key = name.homeKey().cell();
-        if (key >= start && key < end) {
-            sink ^= directory[slot(key)].touch(key);
-        }
-    }
-
-    private void prefetchRow(ItemName name) {
-        long key = name.homeKey().cell();
-        if (key >= start && key < end) {
-            sink ^= directory[slot(key)].touchRow(key);
-        }
+    HomePage pageOf(long key) {
+        return directory[slot(key)];
     }
 
     public HomeRow get(ItemName name) {

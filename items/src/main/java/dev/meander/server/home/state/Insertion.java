@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param pending a packed change for each stretch of items that the home has taken, for the ground to follow
  */
 public record Insertion(@Nullable Failure failure, InsertReceipt receipt, List<Change> pending) {
-    private static final int PREFETCH_NAMES = 16;
 
     interface Taker {
         /** Stores the row, unless the item is to be skipped. */
@@ -37,11 +36,12 @@ public record Insertion(@Nullable Failure failure, InsertReceipt receipt, List<C
         PackedItems item = new PackedItems(request.getItems());
         int taken = 0;
         int inStretch = 0;
-        int stretchStart = 0;
+        RowPrefetch prefetch = new RowPrefetch(names.size());
+int stretchStart = 0;
         for (int i = 0; i <= names.size(); i++) {
-            if (i % PREFETCH_NAMES == 0) {
-                table.prefetch(names.subList(i, Math.min(names.size(), i + PREFETCH_NAMES))
-                        .toArray(ItemName[]::new));
+            if (i % RowPrefetch.CAPACITY == 0) {
+                names.subList(i, Math.min(names.size(), i + RowPrefetch.CAPACITY)).forEach(name -> prefetch.add(table, name.hash()));
+                prefetch.run();
             }
             if (item.next()
                     && !skipped.get(i)

@@ -64,7 +64,8 @@ final class PageReceipts {
 
     /** Reads where this row's receipts would lie, and returns something that depends on it. */
     long touch(int row) {
-        return count == 0 ? 0 : heads[start(row)] + version(start(row));
+        int place = start(row);
+return count == 0 ? 0 : heads[place] + fields[FIELDS * place] + version(place);
     }
 
     /** Oldest first. */

@@ -1,5 +1,6 @@
 package dev.meander.server.home.write;
 
+import dev.meander.server.home.state.RowPrefetch;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
@@ -49,7 +50,6 @@ public final class WriteService {
     /** Deletes of expired items that run at once, which each tick tops up. */
     private static final int MAX_EXPIRING = 8192;
 
-    private static final int PREFETCH_WRITES = 16;
 
     private final Services services;
     private final Replicas replicas;
@@ -89,8 +89,8 @@ public final class WriteService {
         ItemName[] names = new ItemName[request.getWritesCount()];
         Arrays.setAll(names, i -> ItemName.of(request.getWrites(i).getName()));
         for (int i = 0; i < names.length; i++) {
-            if (i % PREFETCH_WRITES == 0) {
-                prefetch(names, i, Math.min(names.length, i + PREFETCH_WRITES));
+            if (i % RowPrefetch.CAPACITY == 0 && names.length > 1) {
+                prefetch(names, i, Math.min(names.length, i + RowPrefetch.CAPACITY));
             }
             Write write = request.getWrites(i);
             Failure refusal = refusal(write);
@@ -152,12 +152,14 @@ public final class WriteService {
 
     /** Has the cache misses of these names' rows overlap. */
     private void prefetch(ItemName[] names, int from, int to) {
-        @Nullable HomeTable[] tables = new HomeTable[to - from];
+        RowPrefetch prefetch = new RowPrefetch(to - from);
         for (int i = from; i < to; i++) {
             Replica home = replicas.owning(names[i].homeKey());
-            tables[i - from] = home == null || !home.raft().isLeader() ? null : ((HomeState) home.state()).table();
+            if (home != null && home.raft().isLeader()) {
+                prefetch.add(((HomeState) home.state()).table(), names[i].hash());
+            }
         }
-        HomeTable.prefetch(tables, Arrays.copyOfRange(names, from, to));
+        prefetch.run();
     }
 
     private static Set<String> grantedLayers(WriteRequest request, Caller caller) {

@@ -31,7 +31,9 @@ final class Applier {
     /** Of the rows that one job changes. A patch of a few bytes changes a whole row. */
     private static final long MAX_CHANGED_BYTES = 1 << 20;
 
-    private final Replica replica;
+    private static final int PREFETCHED_ENTRIES = 16;
+
+private final Replica replica;
     private final ReplicaHost host;
     private final ReplicaHost.Store store;
     private final ReplicaHost.Memory memory;
@@ -250,8 +252,13 @@ final class Applier {
         public void apply(Changes changes) {
             RangeState state = replica.changingState();
             state.progressed(appliedBefore, complete, queuedNanos);
-            for (Committed next : entries) {
-                Command command = next.command == null ? Commands.of(next.entry.command) : next.command;
+            List<Command> commands = new ArrayList<>(entries.size());
+            entries.forEach(next -> commands.add(next.command == null ? Commands.of(next.entry.command) : next.command));
+            for (int i = 0; i < commands.size(); i++) {
+                if (i % PREFETCHED_ENTRIES == 0 && i + 1 < commands.size()) {
+                    state.prefetch(commands.subList(i, Math.min(commands.size(), i + PREFETCHED_ENTRIES)));
+                }
+                Command command = commands.get(i);
                 if ((!command.hasSteps() && !command.hasHome())
                         || (command.hasHistory() && !exclusive)
                         || changes.bytes() > MAX_CHANGED_BYTES

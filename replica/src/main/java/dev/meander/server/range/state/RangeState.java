@@ -177,6 +177,9 @@ public interface RangeState {
     @Nullable
     Object apply(Command command, Changes changes);
 
+    /** Is told of the commands that are to be applied next, so that their cache misses can overlap. It changes nothing. */
+    default void prefetch(List<Command> next) {}
+
     /** Whether it is resident, and only its replica leads to it. Another thread may then apply writes while the loop goes on. */
     default boolean isSelfContained() {
         return false;
