@@ -21,25 +21,23 @@ import dev.meander.wire.StepReply.Result;
 public record StepAnswer(
         byte[] results, long floor, boolean notesFull, int restMicros, List<RangeHint> hints, List<Change> forwards) {
     public static StepAnswer of(StepReplyOrBuilder reply) {
-        return of(reply, reply.getNotesFull(), reply.getRestMicros());
-    }
-
-    public static StepAnswer of(StepReplyOrBuilder reply, boolean notesFull, int restMicros) {
         byte[] results = new byte[reply.getResultsCount()];
         for (int i = 0; i < results.length; i++) {
             results[i] = (byte) reply.getResultsValue(i);
         }
         return new StepAnswer(
                 results,
-                reply.getFloor(),
-                notesFull,
-                restMicros,
+                reply.getFloor(), reply.getNotesFull(), reply.getRestMicros(),
                 reply.getHintsCount() == 0 ? List.of() : reply.getHintsList(),
                 reply.getForwardsCount() == 0 ? List.of() : reply.getForwardsList());
     }
 
     public Result result(int step) {
         return requireNonNull(Result.forNumber(Byte.toUnsignedInt(results[step])));
+    }
+
+    public StepAnswer withState(boolean full, int rest) {
+        return new StepAnswer(results, floor, full, rest, hints, forwards);
     }
 
     public StepAnswer withHints(List<RangeHint> newer) {

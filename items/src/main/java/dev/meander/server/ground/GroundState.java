@@ -211,6 +211,18 @@ public final class GroundState implements RangeState {
         return row == null ? fetched : fetched.setItem(GroundRows.item(name, row));
     }
 
+    /** The item's row, while other threads may be applying. Null also if it is absent, or if that would mean a wait. */
+    byte @Nullable [] peek(long cell, ItemName name) {
+        if (!rowLock.tryLockRead()) {
+            return null;
+        }
+        try {
+            return pages.has(name.groundKey(cell)) ? pages.indexAt(cell, name).get(cell, name) : null;
+        } finally {
+            rowLock.unlockRead();
+        }
+    }
+
     /** Of the item at the key, which must not be absent; 0 if there is none. */
     public long versionAt(long cell, ItemName name) {
         return pages.indexAt(cell, name).version(cell, name);

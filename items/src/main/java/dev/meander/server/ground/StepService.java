@@ -277,10 +277,21 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             if (obstacle != null) {
                 StepCall.refuse(calls, obstacle);
             } else if (bytes == 0) {
-                answer(StepReply.newBuilder());
+                answer(StepAnswer.of(StepReply.getDefaultInstance()), calls);
             } else {
-                log(leader);
+                calls.removeIf(call -> answersChecks(found, call));
+                if (!calls.isEmpty()) {
+                    log(leader);
+                }
             }
+        }
+
+        private boolean answersChecks(Replica here, StepCall call) {
+            StepAnswer known = Checks.answer(here, call.steps());
+            if (known != null) {
+                answer(known, List.of(call));
+            }
+            return known != null;
         }
 
         /** True if the range is between leaders, and the calls will be taken again soon. */
@@ -312,13 +323,12 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             }
         }
 
-        private void answer(StepReply.Builder results) {
+        private void answer(StepAnswer results, List<StepCall> to) {
             Replica here = requireNonNull(replica);
             survey();
             boolean notesFull = mostNoteBytes != Long.MAX_VALUE
                     && replicas.postRestartRetention.chargedBytes(here.changingState()) > mostNoteBytes;
-            StepAnswer.of(results, notesFull, (int) (restNanos / 1000))
-                    .divide(calls, call -> call.steps().size(), (call, own) -> call.reply().answer(withHints(own, call, here), here));
+            results.withState(notesFull, (int) (restNanos / 1000)).divide(to, call -> call.steps().size(), (call, own) -> call.reply().answer(withHints(own, call, here), here));
         }
 
         /** Items for which there is no room are let go, and their homes repeat the steps. */
@@ -349,8 +359,8 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             StepReply.Builder results = (StepReply.Builder) requireNonNull(result);
             replicas.loadEstimator.stepsCompleted(
                     requireNonNull(replica), results.getResultsCount(), passed(ServerStage.GROUND_COMMIT));
-            answer(results);
-        }
+            answer(StepAnswer.of(results), calls);
+}
 
         /** Its leader will never know what became of it. */
         @Override

@@ -27,6 +27,11 @@ public final class SharedLock {
         lock.readLock().lock();
     }
 
+    /** For a very short read. It goes ahead of a writer that waits, but not of one that has begun. */
+    public boolean tryLockRead() {
+        return lock.readLock().tryLock();
+    }
+
     public void unlockRead() {
         lock.readLock().unlock();
     }

@@ -1,5 +1,7 @@
 package dev.meander.server.home.link;
 
+import dev.meander.protocol.StepAnswer;
+import dev.meander.server.ground.Checks;
 import dev.meander.protocol.StepBundle;
 import dev.meander.server.base.Caller;
 import java.util.Arrays;
@@ -219,6 +221,19 @@ private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     private boolean isDown(long range) {
         GroundTarget target = targets.get(range);
         return target != null && target.isDown();
+    }
+
+    /** Sends a check, unless a replica on this server can answer it at once. */
+    public void inspect(Key key, ChangeRecord check, Inspector inspector) {
+        Replica here = replicas.owning(key);
+        StepAnswer known = here == null ? null : Checks.answer(here, List.of(check));
+        if (known == null) {
+            send(key, check, inspector);
+        } else if (known.forwards().isEmpty()) {
+            inspector.stepped(known.result(0), 0);
+        } else {
+            inspector.shown(known.forwards().getFirst().getAttributes());
+        }
     }
 
     public void send(Key key, ChangeRecord change, Sender sender) {

@@ -215,7 +215,7 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setShowAttributes(!write.getPatch().getAdd().isEmpty())
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
-        home.ground.send(inspection.key, ChangeRecord.of(step), inspection);
+        home.ground.inspect(inspection.key, ChangeRecord.of(step), inspection);
     }
 
     /** A patch that adds is logged with its sums, so that its steps can be repeated. */

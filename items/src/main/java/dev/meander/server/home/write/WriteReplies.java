@@ -4,6 +4,7 @@ import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.concurrent.Executor;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * reported ahead of the reply if that has to wait for others. And no reply waits until its client would doubt all its writes.
  */
 final class WriteReplies {
-    private static final long MIN_PATIENCE_NANOS = 1_000_000;
+    /** A shorter wait than this is not worth a timer. */
+private static final long MIN_PATIENCE_NANOS = 1_000_000;
     private static final long MAX_PATIENCE_NANOS = 50_000_000;
 
     /** For a tick, and the way to the client and back. */
@@ -36,13 +38,15 @@ final class WriteReplies {
             .build();
 
     private final Services services;
+private final Executor beforeFlush;
 
     /** Oldest first. */
     private final Set<Outcomes> unanswered = new LinkedHashSet<>();
 
     private final ArrayDeque<Outcomes> withNews = new ArrayDeque<>();
 
-    WriteReplies(Services services) {
+    WriteReplies(Services services, Executor beforeFlush) {
+this.beforeFlush = beforeFlush;
         this.services = services;
     }
 
@@ -123,11 +127,13 @@ final class WriteReplies {
                 unreported = new BitSet();
                 withNews.add(this);
                 if (withNews.size() == 1) {
-                    // A saved write waits for half as long as it has taken. Most requests end by then, and the reports
-                    // of the rest share packets.
-                    long tookNanos = services.loop().nanos() - caller.arrivedNanos();
-                    long patienceNanos = Math.clamp(tookNanos / 2, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
-                    services.loop().schedule(patienceNanos, WriteReplies.this::reportSaved);
+                    // A saved write waits for an eighth of the time that it has taken, so that reports share packets.
+                    long patienceNanos = (services.loop().nanos() - caller.arrivedNanos()) / 8;
+                    if (patienceNanos < MIN_PATIENCE_NANOS) {
+                        beforeFlush.execute(WriteReplies.this::reportSaved);
+                    } else {
+                        services.loop().schedule(Math.min(patienceNanos, MAX_PATIENCE_NANOS), WriteReplies.this::reportSaved);
+                    }
                 }
             }
             unreported.set(position);

@@ -65,7 +65,7 @@ public final class WriteService {
         this.reads = reads;
         this.services = services;
         this.replicas = replicas;
-        this.replies = new WriteReplies(services);
+        this.replies = new WriteReplies(services, replicas::beforeFlush);
         this.uptimes = new Uptimes(services);
         this.room = new WriteBudget(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
