@@ -4,6 +4,8 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.server.range.core.Replica;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
@@ -107,6 +109,25 @@ class AddScenarioTest {
         assertThat(await(stage, stage.client.client.changes(feed.after(start.cursor())))
                         .changes())
                 .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theGroundLogsAnAddOnceAndNoQuestionBeforeIt(boolean besideItsHome) {
+        Stage stage = new Stage(1, 6, Map.of());
+        List<Machine> machines = stage.cluster.machines;
+        DropScenarios.withoutPlanner(stage);
+        stage.placeHomes(machines.subList(0, 3));
+        stage.place(Key.FIRST, besideItsHome ? machines.subList(0, 3) : machines.subList(3, 6));
+        await(stage, stage.client.client.write(ADD));
+        Replica ground = stage.leader(Key.FIRST).node().groundReplicas().iterator().next();
+        long before = ground.applied();
+
+        for (double sum = 2; sum <= 11; sum++) {
+            assertThat(await(stage, stage.client.client.write(ADD.where("n>0"))).fields()).containsEntry("n", sum);
+        }
+
+        assertThat(ground.applied() - before).isEqualTo(10);
     }
 
     @Test

@@ -372,10 +372,10 @@ private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     }
 
     /** Has the next entries of the steps' homes say how far the ground's disks had got when it answered them. */
-    void relay(List<DiskProgress> disks, List<ChangeRecord> steps) {
+    void relay(List<DiskProgress> disks, List<Step> steps) {
         Replica home = null;
         for (int i = 0; i < steps.size(); i++) {
-            Key key = Key.home(steps.get(i).hash());
+            Key key = Key.home(steps.get(i).key.hash());
             // A home's steps come in a row.
             if (home == null || !home.span().contains(key)) {
                 home = replicas.owning(key);

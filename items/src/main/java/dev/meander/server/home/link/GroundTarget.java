@@ -77,7 +77,7 @@ final class GroundTarget implements GroundLink.Waiter {
         @Override
         public void answered(StepAnswer answer, StepReply server) {
             if (calls.remove(this)) {
-                caller.relay(server.getDisksList(), steps());
+                caller.relay(server.getDisksList(), steps);
                 taken(this, answer);
             }
         }
