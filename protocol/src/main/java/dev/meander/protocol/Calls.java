@@ -1,11 +1,11 @@
 package dev.meander.protocol;
 
-import dev.meander.wire.StepReply;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.MessageOrBuilder;
 import dev.meander.wire.QueryRequest;
+import dev.meander.wire.StepReply;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -252,7 +252,8 @@ public final class Calls {
     }
 
     /** Makes the calls of the request's {@link StepBundle}. Each gets its one reply, as any other does. */
-    public void callTogether(String address, Message.Builder request, int count, long timeoutNanos, BundleReplies replies) {
+    public void callTogether(
+            String address, Message.Builder request, int count, long timeoutNanos, BundleReplies replies) {
         long bundle = calls.nextId();
         call(address, request, timeoutNanos, refusal -> {
             for (int place = 0; place < count; place++) {

@@ -1,16 +1,17 @@
 package dev.meander.protocol;
 
 import static java.util.Objects.requireNonNull;
-import dev.meander.wire.StepReply;
-import dev.meander.wire.RangeHint;
-import dev.meander.wire.Message;
-import java.util.List;
+
 import dev.meander.wire.Change;
-import java.util.function.BiConsumer;
-import java.util.Arrays;
-import dev.meander.wire.StepReplyOrBuilder;
-import java.util.function.ToIntFunction;
+import dev.meander.wire.Message;
+import dev.meander.wire.RangeHint;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import dev.meander.wire.StepReplyOrBuilder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.ToIntFunction;
 
 /**
  * What a ground range says to the steps of one call. The notes of {@link StepReply} explain each part.
@@ -27,7 +28,9 @@ public record StepAnswer(
         }
         return new StepAnswer(
                 results,
-                reply.getFloor(), reply.getNotesFull(), reply.getRestMicros(),
+                reply.getFloor(),
+                reply.getNotesFull(),
+                reply.getRestMicros(),
                 reply.getHintsCount() == 0 ? List.of() : reply.getHintsList(),
                 reply.getForwardsCount() == 0 ? List.of() : reply.getForwardsList());
     }
@@ -59,7 +62,9 @@ public record StepAnswer(
                 forward += result == Result.FORWARD_VALUE ? 1 : 0;
             }
             step += own.length;
-            each.accept(call, new StepAnswer(own, floor, notesFull, restMicros, hints, forwards.subList(firstForward, forward)));
+            each.accept(
+                    call,
+                    new StepAnswer(own, floor, notesFull, restMicros, hints, forwards.subList(firstForward, forward)));
         }
     }
 

@@ -1,14 +1,15 @@
 package dev.meander.protocol;
 
-import com.google.protobuf.UnsafeByteOperations;
-import dev.meander.wire.StepRequest;
-import dev.meander.wire.StepReply;
-import dev.meander.wire.Message;
-import java.util.List;
 import com.google.protobuf.ByteString;
-import java.nio.ByteOrder;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
+import dev.meander.wire.StepRequest;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The calls with steps that one server has for another in a round, or the answers, as one message. It is only a cheaper
  * encoding of a message for each, since what those would say of their server is said once. Numbers are little-endian.
@@ -92,7 +93,9 @@ public final class StepBundle {
         for (Answer each : answers) {
             StepAnswer answer = each.answer;
             out.putLong(each.call).putLong(answer.floor()).putInt(answer.restMicros());
-            out.put((byte) (answer.notesFull() ? 1 : 0)).putInt(answer.results().length).put(answer.results());
+            out.put((byte) (answer.notesFull() ? 1 : 0))
+                    .putInt(answer.results().length)
+                    .put(answer.results());
         }
         return UnsafeByteOperations.unsafeWrap(out.array());
     }
@@ -136,6 +139,7 @@ public final class StepBundle {
 
     private static ByteBuffer open(ByteString bundle) {
         Backing bytes = Backing.of(bundle);
-        return ByteBuffer.wrap(bytes.array(), bytes.from(), bytes.to() - bytes.from()).order(ByteOrder.LITTLE_ENDIAN);
+        return ByteBuffer.wrap(bytes.array(), bytes.from(), bytes.to() - bytes.from())
+                .order(ByteOrder.LITTLE_ENDIAN);
     }
 }

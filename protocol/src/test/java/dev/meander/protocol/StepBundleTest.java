@@ -1,22 +1,22 @@
 package dev.meander.protocol;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.meander.wire.StepRequest;
-import dev.meander.wire.StepReply;
-import dev.meander.wire.Message;
-import com.google.common.collect.Lists;
-import java.util.List;
-import dev.meander.wire.Failure;
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import dev.meander.wire.StepRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
     private static final long CLUSTER = 7;
@@ -30,7 +30,9 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
     }
 
     private final List<Call> three = List.of(
-            new Call(10, 1, List.of(step("a"), step("b"))), new Call(20, 2, List.of(step("c"))), new Call(30, 3, List.of(step("d"))));
+            new Call(10, 1, List.of(step("a"), step("b"))),
+            new Call(20, 2, List.of(step("c"))),
+            new Call(30, 3, List.of(step("d"))));
     private final Calls calls = new Calls(this, this);
     private final List<Handler> handlers = new ArrayList<>();
     private final List<Message> sent = new ArrayList<>();
@@ -56,7 +58,8 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
             StepRequest request = spelt.get(i).getStep();
             assertThat(request.getRange()).isEqualTo(three.get(i).range);
             assertThat(request.getGeneration()).isEqualTo(three.get(i).generation);
-            assertThat(ChangeRecords.toWire(request)).isEqualTo(Lists.transform(three.get(i).steps, ChangeRecord::toWire));
+            assertThat(ChangeRecords.toWire(request))
+                    .isEqualTo(Lists.transform(three.get(i).steps, ChangeRecord::toWire));
         }
     }
 
@@ -64,7 +67,9 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
     void aBundleThatIsCutShortIsRefusedAtEveryLength() {
         ByteString whole = StepBundle.ofCalls(three.subList(0, 1));
         for (int length = 1; length < whole.size(); length++) {
-            StepRequest cut = StepRequest.newBuilder().setBundle(whole.substring(0, length)).build();
+            StepRequest cut = StepRequest.newBuilder()
+                    .setBundle(whole.substring(0, length))
+                    .build();
             assertThatThrownBy(() -> StepBundle.calls(cut)).isInstanceOf(IllegalArgumentException.class);
         }
     }
@@ -116,12 +121,15 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
         StepAnswer.of(all).divide(three, call -> call.steps.size(), (call, own) -> parts.add(own));
 
         assertThat(parts).map(StepBundleTest::text).containsExactly(" FORWARD DONE", " ARRIVED", " FORWARD");
-        assertThat(parts).map(StepAnswer::forwards).containsExactly(List.of(all.getForwards(0)), List.of(), List.of(all.getForwards(1)));
+        assertThat(parts)
+                .map(StepAnswer::forwards)
+                .containsExactly(List.of(all.getForwards(0)), List.of(), List.of(all.getForwards(1)));
     }
 
     private static ChangeRecord step(String id) {
         ItemName name = ItemName.of("bikes".getBytes(UTF_8), id.getBytes(UTF_8));
-        return ChangeRecord.of(ChangeRecord.ARRIVES, name, 1, 2, 3, ByteString.copyFromUtf8(id), ByteString.EMPTY).with(5, 0, 0);
+        return ChangeRecord.of(ChangeRecord.ARRIVES, name, 1, 2, 3, ByteString.copyFromUtf8(id), ByteString.EMPTY)
+                .with(5, 0, 0);
     }
 
     private static String text(StepAnswer answer) {
@@ -139,7 +147,8 @@ class StepBundleTest implements Loop, Network, Link, Calls.BundleReplies {
     private void answer(int call, Result... results) {
         StepAnswer answer = StepAnswer.of(StepReply.newBuilder().addAllResults(List.of(results)));
         Message.Builder bundle = Message.newBuilder();
-        bundle.getStepReplyBuilder().setBundle(StepBundle.ofAnswers(List.of(new StepBundle.Answer(numberOf(call), answer))));
+        bundle.getStepReplyBuilder()
+                .setBundle(StepBundle.ofAnswers(List.of(new StepBundle.Answer(numberOf(call), answer))));
         receive(bundle);
     }
 

@@ -4,14 +4,13 @@ import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.server.range.core.Replica;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Feed;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.Fault;
 import dev.meander.sim.cluster.Machine;
@@ -30,6 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each add counts once, and is told the sum that it left. */
 class AddScenarioTest {
@@ -120,11 +120,13 @@ class AddScenarioTest {
         stage.placeHomes(machines.subList(0, 3));
         stage.place(Key.FIRST, besideItsHome ? machines.subList(0, 3) : machines.subList(3, 6));
         await(stage, stage.client.client.write(ADD));
-        Replica ground = stage.leader(Key.FIRST).node().groundReplicas().iterator().next();
+        Replica ground =
+                stage.leader(Key.FIRST).node().groundReplicas().iterator().next();
         long before = ground.applied();
 
         for (double sum = 2; sum <= 11; sum++) {
-            assertThat(await(stage, stage.client.client.write(ADD.where("n>0"))).fields()).containsEntry("n", sum);
+            assertThat(await(stage, stage.client.client.write(ADD.where("n>0"))).fields())
+                    .containsEntry("n", sum);
         }
 
         assertThat(ground.applied() - before).isEqualTo(10);

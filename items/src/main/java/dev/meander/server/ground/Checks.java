@@ -1,13 +1,13 @@
 package dev.meander.server.ground;
 
-import dev.meander.wire.StepReply;
-import dev.meander.protocol.StepAnswer;
-import dev.meander.protocol.Rows;
-import dev.meander.server.range.core.Replica;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.Rows;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.server.range.core.Replica;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a home's questions about an item's fields without logging them.
@@ -27,7 +27,8 @@ public final class Checks {
         GroundState state = (GroundState) replica.changingState();
         StepReply.Builder reply = StepReply.newBuilder();
         for (ChangeRecord step : steps) {
-            byte[] row = step.isCheck() && replica.span().contains(step.key()) ? state.peek(step.cell(), step.name()) : null;
+            byte[] row =
+                    step.isCheck() && replica.span().contains(step.key()) ? state.peek(step.cell(), step.name()) : null;
             if (row == null || Rows.version(row, 0) != step.version()) {
                 return null;
             }

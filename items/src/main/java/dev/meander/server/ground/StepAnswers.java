@@ -1,21 +1,21 @@
 package dev.meander.server.ground;
 
-import dev.meander.wire.StepReply;
-import dev.meander.protocol.StepBundle;
+import com.google.common.collect.Lists;
+import dev.meander.protocol.Link;
 import dev.meander.protocol.StepAnswer;
+import dev.meander.protocol.StepBundle;
+import dev.meander.server.base.Caller;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
-import dev.meander.wire.Message;
-import java.util.Map;
-import com.google.common.collect.Lists;
-import java.util.List;
-import java.util.LinkedHashMap;
-import dev.meander.protocol.Link;
 import dev.meander.wire.Failure;
-import java.util.function.Consumer;
-import dev.meander.server.base.Caller;
+import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Gathers a round's answers to the calls of homes, so that what they say of this server is worked out once for each link. */
 public final class StepAnswers {
@@ -48,7 +48,8 @@ public final class StepAnswers {
         return new StepCall.Reply() {
             @Override
             public void answer(StepAnswer answer, Replica replica) {
-                caller.accept(answer.toMessage(ofServer(namesDisks ? List.of(replica) : List.of()).build()));
+                caller.accept(answer.toMessage(
+                        ofServer(namesDisks ? List.of(replica) : List.of()).build()));
             }
 
             @Override
@@ -126,6 +127,7 @@ public final class StepAnswers {
     private StepReply.Builder ofServer(List<Replica> ranges) {
         return StepReply.newBuilder()
                 .setAllWritable(allWritable.getAsBoolean())
-                .addAllDisks(replicas.rollback.progressOf(Lists.transform(ranges, range -> range.raft().members())));
+                .addAllDisks(replicas.rollback.progressOf(
+                        Lists.transform(ranges, range -> range.raft().members())));
     }
 }

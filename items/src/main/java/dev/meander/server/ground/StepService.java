@@ -1,14 +1,7 @@
 package dev.meander.server.ground;
 
-import dev.meander.protocol.StepBundle;
-import dev.meander.protocol.StepAnswer;
-import dev.meander.wire.Message;
-import dev.meander.wire.DiskProgress;
-import java.util.function.Consumer;
-import dev.meander.server.base.Caller;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
@@ -16,7 +9,10 @@ import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RangeKind;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.protocol.StepBundle;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.ServerStage;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -24,7 +20,9 @@ import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
@@ -35,6 +33,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +75,7 @@ public final class StepService {
     public StepService(Services services, Replicas replicas) {
         this.services = services;
         this.replicas = replicas;
-this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
+        this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
     }
 
     /** The key whose owner must take this step. */
@@ -266,7 +265,8 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             replica = found;
             Leadership leader = found.leadership().orElse(null);
             Runnable again = () -> replicas.beforeFlush(this::take);
-            if ((leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again))) || awaitLeader(found)) {
+            if ((leader != null && (leader.holdWhileFrozen(again) || leader.history.hold(again)))
+                    || awaitLeader(found)) {
                 return;
             }
             if (leader == null) {
@@ -316,7 +316,9 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
                 }
             }
             StepRequest.Builder all = ChangeRecords.put(
-                    StepRequest.newBuilder().setKeepDeparted(true), steps, services.version().current());
+                    StepRequest.newBuilder().setKeepDeparted(true),
+                    steps,
+                    services.version().current());
             stageNanos = services.loop().nanos();
             if (!leader.propose(Command.newBuilder().setSteps(all).build(), this, this)) {
                 run();
@@ -328,7 +330,11 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             survey();
             boolean notesFull = mostNoteBytes != Long.MAX_VALUE
                     && replicas.postRestartRetention.chargedBytes(here.changingState()) > mostNoteBytes;
-            results.withState(notesFull, (int) (restNanos / 1000)).divide(to, call -> call.steps().size(), (call, own) -> call.reply().answer(withHints(own, call, here), here));
+            results.withState(notesFull, (int) (restNanos / 1000))
+                    .divide(
+                            to,
+                            call -> call.steps().size(),
+                            (call, own) -> call.reply().answer(withHints(own, call, here), here));
         }
 
         /** Items for which there is no room are let go, and their homes repeat the steps. */
@@ -360,7 +366,7 @@ this.answers = new StepAnswers(replicas, () -> allWritableNanos() != 0);
             replicas.loadEstimator.stepsCompleted(
                     requireNonNull(replica), results.getResultsCount(), passed(ServerStage.GROUND_COMMIT));
             answer(StepAnswer.of(results), calls);
-}
+        }
 
         /** Its leader will never know what became of it. */
         @Override

@@ -5,7 +5,6 @@ import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Loop.Uptime;
 import dev.meander.wire.Message;
-import dev.meander.wire.StepRequestOrBuilder;
 import dev.meander.wire.TimeBounds;
 import dev.meander.wire.TimeMemory;
 import dev.meander.wire.UptimeReply;

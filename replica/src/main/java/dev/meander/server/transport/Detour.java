@@ -1,9 +1,8 @@
 package dev.meander.server.transport;
 
-import dev.meander.protocol.Calls;
 import static dev.meander.server.base.Counters.Event.DETOURS;
 
-import java.util.stream.IntStream;
+import dev.meander.protocol.Calls;
 import dev.meander.protocol.Relayed;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
@@ -12,6 +11,7 @@ import dev.meander.wire.Message;
 import dev.meander.wire.StepRequest;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The way from this server to another: direct, or through a third while only that works. A server that is down answers
@@ -83,7 +83,11 @@ public final class Detour {
         if (address != null) {
             services.calls().callTogether(address, request, count, timeoutNanos, replies);
         } else {
-            call(0, request, timeoutNanos, unsent -> IntStream.range(0, count).forEach(call -> replies.replied(call, unsent)));
+            call(
+                    0,
+                    request,
+                    timeoutNanos,
+                    unsent -> IntStream.range(0, count).forEach(call -> replies.replied(call, unsent)));
         }
     }
 

@@ -1,8 +1,5 @@
 package dev.meander.sim.world;
 
-import dev.meander.protocol.StepBundle;
-import java.util.List;
-import java.util.stream.Collectors;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
@@ -10,11 +7,14 @@ import dev.meander.protocol.Arrival;
 import dev.meander.protocol.Flat;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.Principal;
+import dev.meander.protocol.StepBundle;
 import dev.meander.wire.Message;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection, with all that is on its way to it. */
@@ -89,7 +89,8 @@ final class SimLink implements Link {
         if (bytes.length > MAX_MESSAGE_BYTES) {
             throw new Violation("network", loop.computer + " sent a " + sent.getBodyCase() + " that no frame can hold");
         }
-        boolean bundle = !sent.getStep().getBundle().isEmpty() || !sent.getStepReply().getBundle().isEmpty();
+        boolean bundle = !sent.getStep().getBundle().isEmpty()
+                || !sent.getStepReply().getBundle().isEmpty();
         if (!bundle) {
             Message message = network.censor.apply(sent);
             carry(bytes, message, flat != null && message.equals(sent) ? flat : null);
@@ -115,8 +116,8 @@ final class SimLink implements Link {
         sentAt = world.now();
         if (!network.taps.isEmpty()) {
             for (Message readable : StepBundle.spellOut(Unframed.of(message))) {
-            network.taps.forEach(tap -> tap.sent(loop.computer, remote, readable));
-}
+                network.taps.forEach(tap -> tap.sent(loop.computer, remote, readable));
+            }
         }
         if (peer == null) {
             return;
@@ -277,6 +278,8 @@ final class SimLink implements Link {
     }
 
     private static String text(Message message) {
-        return StepBundle.spellOut(Unframed.of(message)).stream().map(TextFormat.printer().emittingSingleLine(true)::printToString).collect(Collectors.joining(" + "));
+        return StepBundle.spellOut(Unframed.of(message)).stream()
+                .map(TextFormat.printer().emittingSingleLine(true)::printToString)
+                .collect(Collectors.joining(" + "));
     }
 }

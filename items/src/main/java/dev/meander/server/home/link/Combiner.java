@@ -1,9 +1,8 @@
 package dev.meander.server.home.link;
 
-import dev.meander.protocol.StepAnswer;
-import java.util.function.Consumer;
-import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ChangeRecord;
+import dev.meander.protocol.ChangeRecords;
+import dev.meander.protocol.StepAnswer;
 import dev.meander.protocol.Wire;
 import dev.meander.server.transport.Detour;
 import dev.meander.wire.DiskProgress;
@@ -16,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Passes the calls of several servers' homes on to one leader of a crowd, as one call for each range. It repeats none, and
@@ -140,7 +140,11 @@ final class Combiner implements GroundLink.Waiter {
             // A new piece asks for no rest until it has measured its rate.
             long asked = 1000L * reply.getStepReply().getRestMicros();
             restNanos = asked > 0 ? asked : restNanos;
-            StepAnswer.of(reply.getStepReply()).divide(calls, call -> call.steps.size(), (call, own) -> call.reply.accept(own.toMessage(reply.getStepReply())));
+            StepAnswer.of(reply.getStepReply())
+                    .divide(
+                            calls,
+                            call -> call.steps.size(),
+                            (call, own) -> call.reply.accept(own.toMessage(reply.getStepReply())));
         }
     }
 

@@ -52,11 +52,11 @@ final class CrowdRoutes {
 
     void asked(RangeDescriptor range, long restNanos, long nowNanos) {
         if (isEmpty()) {
-                findGroup();
-            }
-            movingNanos = range.getJoining() == 0 ? movingNanos : nowNanos;
-            Span span = Wire.span(range);
-            rests.put(Range.closedOpen(span.start(), span.end()), new Rest(restNanos, nowNanos));
+            findGroup();
+        }
+        movingNanos = range.getJoining() == 0 ? movingNanos : nowNanos;
+        Span span = Wire.span(range);
+        rests.put(Range.closedOpen(span.start(), span.end()), new Rest(restNanos, nowNanos));
     }
 
     boolean isEmpty() {

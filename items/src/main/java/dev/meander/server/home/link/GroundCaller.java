@@ -1,10 +1,5 @@
 package dev.meander.server.home.link;
 
-import dev.meander.protocol.StepAnswer;
-import dev.meander.server.ground.Checks;
-import dev.meander.protocol.StepBundle;
-import dev.meander.server.base.Caller;
-import java.util.Arrays;
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
 import com.google.common.collect.FluentIterable;
@@ -16,10 +11,13 @@ import dev.meander.protocol.ChangeRecords;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.protocol.StepBundle;
 import dev.meander.protocol.Wire;
+import dev.meander.server.base.Caller;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
-import dev.meander.server.ground.StepCall;
+import dev.meander.server.ground.Checks;
 import dev.meander.server.ground.StepService;
 import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.admission.Window;
@@ -34,6 +32,7 @@ import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import dev.meander.wire.WritableGround;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,7 +57,7 @@ public final class GroundCaller {
     private static final int LEAST_SERVERS_TO_TRUST = 17;
 
     private static final long UNROUTED_RETRY_NANOS = 100_000_000L;
-private static final int RECENT_TARGETS = 1024;
+    private static final int RECENT_TARGETS = 1024;
 
     public interface Sender {
         /** A step that nobody waits for is dropped. */
@@ -86,7 +85,7 @@ private static final int RECENT_TARGETS = 1024;
     private final Map<Long, GroundLink> links = new LinkedHashMap<>();
     private final List<GroundTarget> due = new ArrayList<>();
     private final List<RangeCall> ownCalls = new ArrayList<>();
-private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
     private WritableGround reported = WritableGround.getDefaultInstance();
     private boolean flushDue;
 
@@ -347,10 +346,13 @@ private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
             Consumer<Message> onReply) {
         request.addAllDisks(disksOf(List.of(steps)));
         if (link == null) {
-            receive(request.build(), steps, reply -> replicas.beforeFlush(() -> {
-                replicas.rollback.hear(reply.getStepReply().getDisksList());
-                onReply.accept(reply.build());
-            }));
+            receive(
+                    request.build(),
+                    steps,
+                    reply -> replicas.beforeFlush(() -> {
+                        replicas.rollback.hear(reply.getStepReply().getDisksList());
+                        onReply.accept(reply.build());
+                    }));
             return;
         }
         long sentNanos = services.loop().nanos();

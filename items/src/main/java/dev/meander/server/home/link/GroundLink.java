@@ -1,14 +1,13 @@
 package dev.meander.server.home.link;
 
 import static java.util.Objects.requireNonNull;
-import dev.meander.wire.StepReply;
-import dev.meander.protocol.StepBundle;
-import dev.meander.protocol.StepAnswer;
-import dev.meander.protocol.Protocol;
-import org.jspecify.annotations.Nullable;
+
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ChangeRecords;
+import dev.meander.protocol.Protocol;
+import dev.meander.protocol.StepAnswer;
+import dev.meander.protocol.StepBundle;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.LoadEstimator;
@@ -16,6 +15,7 @@ import dev.meander.server.transport.Detour;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Members;
 import dev.meander.wire.Message;
+import dev.meander.wire.StepReply;
 import dev.meander.wire.StepRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the calls of this server's homes to one other server, for all its ranges. While that server is behind with
@@ -142,7 +143,9 @@ final class GroundLink implements Detour.Traveller {
 
     /** The bytes of steps that one range may send in this flush. The last step may pass it. */
     long room() {
-        return share > 0 ? share : Math.max(0, window.room(services.loop().nanos()) - (gathering == null ? 0 : gathering.bytes));
+        return share > 0
+                ? share
+                : Math.max(0, window.room(services.loop().nanos()) - (gathering == null ? 0 : gathering.bytes));
     }
 
     /** The target is flushed once there is room. */
@@ -211,18 +214,23 @@ final class GroundLink implements Detour.Traveller {
                 .setTimeMs(services.clusterTime().millis())
                 .addAllDisks(caller.disksOfHomes(bundle.calls))
                 .setBundle(StepBundle.ofCalls(bundle.calls));
-        LinkWindow.Sent sent = window.sent(services.loop().nanos(), bundle.bytes + (sentInFlush ? 0 : PACKET_BYTES - CALL_BYTES), false);
+        LinkWindow.Sent sent = window.sent(
+                services.loop().nanos(), bundle.bytes + (sentInFlush ? 0 : PACKET_BYTES - CALL_BYTES), false);
         sentInFlush = true;
         bundle.sent = sent;
         awaited.put(sent, lost -> bundle.calls.forEach(call -> call.refused(lost.getFailure())));
-        detour.callTogether(Message.newBuilder().setStep(request), bundle.calls.size(), services.map().failover().callNanos(), bundle);
+        detour.callTogether(
+                Message.newBuilder().setStep(request),
+                bundle.calls.size(),
+                services.map().failover().callNanos(),
+                bundle);
     }
 
     /** After the ranges have sent their steps. */
     void flush() {
         long now = services.loop().nanos();
         sendBundle();
-combiner.flush();
+        combiner.flush();
         if (!questions.isEmpty() && (sentInFlush || window.mayAsk(now))) {
             questions.forEach(question -> awaited.put(send(question.request, 0), question.onReply));
             questions.clear();

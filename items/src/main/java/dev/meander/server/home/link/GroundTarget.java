@@ -1,13 +1,12 @@
 package dev.meander.server.home.link;
 
-import dev.meander.protocol.StepAnswer;
-import dev.meander.wire.Members;
-import dev.meander.protocol.ChangeRecord;
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
 import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
+import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ClusterMap;
+import dev.meander.protocol.StepAnswer;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Overload;
 import dev.meander.server.base.Services;
@@ -15,6 +14,7 @@ import dev.meander.server.home.admission.Admission;
 import dev.meander.server.home.admission.Window;
 import dev.meander.server.home.link.GroundCaller.Step;
 import dev.meander.wire.Failure;
+import dev.meander.wire.Members;
 import dev.meander.wire.Message;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.StepReply;
@@ -108,7 +108,6 @@ final class GroundTarget implements GroundLink.Waiter {
     private long generation;
     private Members members;
 
-
     private Key key;
 
     /** Why the range last said that it was unavailable, until it has a leader again. */
@@ -134,9 +133,9 @@ final class GroundTarget implements GroundLink.Waiter {
         this.secondOpinion = new SecondOpinion(services, caller::relaysTo);
         this.window = caller.newWindow(LEAST_WRITES, WINDOW_NANOS);
         this.id = hint.getRange().getId();
-this.hint = hint;
-this.generation = hint.getRange().getGeneration();
-this.members = hint.getRange().getMembers();
+        this.hint = hint;
+        this.generation = hint.getRange().getGeneration();
+        this.members = hint.getRange().getMembers();
         this.key = key;
         this.answeredNanos = services.loop().nanos();
         this.leader = new GroundLeader(services.loop(), hint, this::flushSoon);
@@ -221,8 +220,8 @@ this.members = hint.getRange().getMembers();
             lead(newer.getLeader());
         }
         hint = newer;
-generation = newer.getRange().getGeneration();
-members = newer.getRange().getMembers();
+        generation = newer.getRange().getGeneration();
+        members = newer.getRange().getMembers();
     }
 
     void tick(long nowNanos) {
@@ -260,7 +259,6 @@ members = newer.getRange().getMembers();
             sendProbe(leader.node());
         }
     }
-
 
     private boolean mayCall() {
         return calls.isEmpty()
@@ -469,8 +467,7 @@ members = newer.getRange().getMembers();
                 failure,
                 services.loop().nanos() - probe.beganNanos
                         > services.map().failover().electionNanos(),
-                secondOpinion.disputes()
-                        || caller.isServedElsewhere(members));
+                secondOpinion.disputes() || caller.isServedElsewhere(members));
         if (refusal == null) {
             caller.route(probe);
         } else {

@@ -191,7 +191,9 @@ public final class HomeRows {
     boolean sweep(long forgotten, Changes changes) {
         // Until a delete is on the disk, its row must hide the item that is there.
         long expired = Math.min(forgotten, clean());
-        if (sweepAt >= span.end().cell() && sweptFor < expired && expired - sweptFor >= (durable - expired) / SWEEPS_PER_RETENTION) {
+        if (sweepAt >= span.end().cell()
+                && sweptFor < expired
+                && expired - sweptFor >= (durable - expired) / SWEEPS_PER_RETENTION) {
             sweptFor = expired;
             sweepAt = span.start().cell();
         }

@@ -1,6 +1,5 @@
 package dev.meander.server.home.state;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +34,7 @@ import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.WriteResult;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -393,7 +392,8 @@ public final class HomeState implements RangeState {
                 prefetchRows(writes.subList(i, Math.min(writes.size(), i + RowPrefetch.CAPACITY)));
             }
             ItemName name = writes.get(i).name();
-            decisions[again + i] = span.contains(name.homeKey()) ? decide(name, writes.get(i), batch, changes) : MISROUTED;
+            decisions[again + i] =
+                    span.contains(name.homeKey()) ? decide(name, writes.get(i), batch, changes) : MISROUTED;
         }
         return decisions;
     }

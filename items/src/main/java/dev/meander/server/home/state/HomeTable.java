@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one home in memory. Home keys are hashes, so a directory indexed by their high bits finds a row's page in
@@ -30,7 +29,6 @@ public final class HomeTable {
 
     /** No row has an earlier deadline. */
     private long earliestDeadline = Long.MAX_VALUE;
-
 
     /** For the keys whose cell is from {@code start} up to {@code end}. */
     HomeTable(long start, long end) {

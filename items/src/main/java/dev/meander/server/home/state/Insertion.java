@@ -37,10 +37,11 @@ public record Insertion(@Nullable Failure failure, InsertReceipt receipt, List<C
         int taken = 0;
         int inStretch = 0;
         RowPrefetch prefetch = new RowPrefetch(names.size());
-int stretchStart = 0;
+        int stretchStart = 0;
         for (int i = 0; i <= names.size(); i++) {
             if (i % RowPrefetch.CAPACITY == 0) {
-                names.subList(i, Math.min(names.size(), i + RowPrefetch.CAPACITY)).forEach(name -> prefetch.add(table, name.hash()));
+                names.subList(i, Math.min(names.size(), i + RowPrefetch.CAPACITY))
+                        .forEach(name -> prefetch.add(table, name.hash()));
                 prefetch.run();
             }
             if (item.next()

@@ -65,7 +65,7 @@ final class PageReceipts {
     /** Reads where this row's receipts would lie, and returns something that depends on it. */
     long touch(int row) {
         int place = start(row);
-return count == 0 ? 0 : heads[place] + fields[FIELDS * place] + version(place);
+        return count == 0 ? 0 : heads[place] + fields[FIELDS * place] + version(place);
     }
 
     /** Oldest first. */

@@ -1,6 +1,7 @@
 package dev.meander.server.home.state;
 
 import dev.meander.geo.Key;
+
 /**
  * Brings the rows of several names into the cache, in one home or in many. A row is five misses in a row away, so it takes all
  * the names one miss further at a time, in loops with no branch on what they read. Their misses then overlap.

@@ -4,7 +4,6 @@ import static dev.meander.server.base.Counters.Event.WRITES;
 import static dev.meander.server.base.Counters.Event.WRITES_REFUSED;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.concurrent.Executor;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -19,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteReplies {
     /** A shorter wait than this is not worth a timer. */
-private static final long MIN_PATIENCE_NANOS = 1_000_000;
+    private static final long MIN_PATIENCE_NANOS = 1_000_000;
+
     private static final long MAX_PATIENCE_NANOS = 50_000_000;
 
     /** For a tick, and the way to the client and back. */
@@ -38,7 +39,7 @@ private static final long MIN_PATIENCE_NANOS = 1_000_000;
             .build();
 
     private final Services services;
-private final Executor beforeFlush;
+    private final Executor beforeFlush;
 
     /** Oldest first. */
     private final Set<Outcomes> unanswered = new LinkedHashSet<>();
@@ -46,7 +47,7 @@ private final Executor beforeFlush;
     private final ArrayDeque<Outcomes> withNews = new ArrayDeque<>();
 
     WriteReplies(Services services, Executor beforeFlush) {
-this.beforeFlush = beforeFlush;
+        this.beforeFlush = beforeFlush;
         this.services = services;
     }
 
@@ -132,7 +133,8 @@ this.beforeFlush = beforeFlush;
                     if (patienceNanos < MIN_PATIENCE_NANOS) {
                         beforeFlush.execute(WriteReplies.this::reportSaved);
                     } else {
-                        services.loop().schedule(Math.min(patienceNanos, MAX_PATIENCE_NANOS), WriteReplies.this::reportSaved);
+                        services.loop()
+                                .schedule(Math.min(patienceNanos, MAX_PATIENCE_NANOS), WriteReplies.this::reportSaved);
                     }
                 }
             }

@@ -1,6 +1,5 @@
 package dev.meander.server.home.write;
 
-import dev.meander.server.home.state.RowPrefetch;
 import static dev.meander.server.base.Counters.Event.WRITES_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
@@ -22,9 +21,9 @@ import dev.meander.server.home.admission.WriteBudget;
 import dev.meander.server.home.link.GroundCaller;
 import dev.meander.server.home.state.HomeReads;
 import dev.meander.server.home.state.HomeState;
-import dev.meander.server.home.state.HomeTable;
 import dev.meander.server.home.state.KeyReceipt;
 import dev.meander.server.home.state.KeyReceipts;
+import dev.meander.server.home.state.RowPrefetch;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
@@ -49,7 +48,6 @@ public final class WriteService {
 
     /** Deletes of expired items that run at once, which each tick tops up. */
     private static final int MAX_EXPIRING = 8192;
-
 
     private final Services services;
     private final Replicas replicas;

@@ -33,7 +33,7 @@ final class Applier {
 
     private static final int PREFETCHED_ENTRIES = 16;
 
-private final Replica replica;
+    private final Replica replica;
     private final ReplicaHost host;
     private final ReplicaHost.Store store;
     private final ReplicaHost.Memory memory;
@@ -253,7 +253,8 @@ private final Replica replica;
             RangeState state = replica.changingState();
             state.progressed(appliedBefore, complete, queuedNanos);
             List<Command> commands = new ArrayList<>(entries.size());
-            entries.forEach(next -> commands.add(next.command == null ? Commands.of(next.entry.command) : next.command));
+            entries.forEach(
+                    next -> commands.add(next.command == null ? Commands.of(next.entry.command) : next.command));
             for (int i = 0; i < commands.size(); i++) {
                 if (i % PREFETCHED_ENTRIES == 0 && i + 1 < commands.size()) {
                     state.prefetch(commands.subList(i, Math.min(commands.size(), i + PREFETCHED_ENTRIES)));
