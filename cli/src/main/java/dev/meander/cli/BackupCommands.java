@@ -1,5 +1,14 @@
 package dev.meander.cli;
 
+import java.util.HashMap;
+import java.time.Instant;
+import dev.meander.transfer.archive.Moment;
+import java.time.OffsetDateTime;
+import dev.meander.transfer.backup.OneLayer;
+import java.util.Optional;
+import dev.meander.transfer.backup.Source;
+import dev.meander.transfer.archive.Archive;
+import java.util.concurrent.atomic.LongAdder;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
 import dev.meander.transfer.backup.Backup;
@@ -22,7 +31,7 @@ final class BackupCommands {
     abstract static class OnFolder extends ClientCommand {
         private static final int MAX_THREADS = 256;
 
-        @Parameters(paramLabel = "DIR", description = "The backup's folder.")
+        @Parameters(paramLabel = "DIR", description = "The folder.")
         Path dir = Path.of("");
 
         @Option(names = "--share", paramLabel = "K/N", description = "Do only share K of N, as one of N machines.")
@@ -112,9 +121,9 @@ final class BackupCommands {
 
     @Command(
             name = "restore",
-            description = "Check a backup and load it into an empty cluster. Run it again to resume.")
+            description = "Check a backup or an archive, and load it into an empty cluster, or one layer of it into a live one. Run it again to resume.")
     static final class Load extends OnFolder {
-        @Option(names = "--dry-run", description = "Only check the backup. Needs no cluster.")
+        @Option(names = "--dry-run", description = "Only check what would be loaded. Needs no cluster.")
         private boolean dryRun;
 
         @Option(
@@ -122,50 +131,81 @@ final class BackupCommands {
                 description = "Accept shares that may be of different backups of one cluster.")
         private boolean mixedShares;
 
+@Option(names = "--as-of", paramLabel = "TIME", description = "From an archive: the state at this time, such as 2027-01-10T14:04:00Z. Default: its latest.")
+private @Nullable OffsetDateTime asOf;
+
+@Option(names = "--layer", paramLabel = "LAYER", description = "Only this layer. The cluster's other layers go on serving.")
+private @Nullable String layer;
+
+@Option(names = "--into", paramLabel = "LAYER", description = "The empty layer that gets its items. Default: the one of the same name.")
+private @Nullable String into;
+
+@Option(names = "--scratch", paramLabel = "DIR", description = "Where the records of an archive are sorted. Default: Java's temporary folder.")
+private Path scratch = ExportCommand.SCRATCH;
+
         Load() {
             super(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8));
         }
 
-        @Override
-        void run(Share own) throws IOException {
-            if (!dryRun) {
-                // Checking may take minutes, so a cluster that is misnamed or down fails first.
-                try (MeanderClient client = connect()) {
-                    client.async().ready().join();
-                }
-            }
-            Contents backup = Contents.check(dir, threads, mixedShares);
-            String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts())
-                    + ", taken from " + backup.started() + " to " + backup.finished() + ".";
-            if (dryRun) {
-                report(
-                        whole,
-                        Map.of(
-                                "items", backup.items(),
-                                "bytes", backup.bytes(),
-                                "parts", backup.parts(),
-                                "started", backup.started().toString(),
-                                "finished", backup.finished().toString()));
-            } else {
-                terminal().say(whole);
-                load(backup, own);
-            }
-        }
+@Override
+void run(Share own) throws IOException {
+ if (into != null && layer == null) { throw new IllegalArgumentException("--into needs --layer, the layer to take the items from"); }
+ if (!dryRun) {
+   // Checking may take minutes, so a cluster that is misnamed or down fails first.
+   try (MeanderClient client = connect()) { client.async().ready().join(); }
+ }
+ if (Archive.isIn(dir)) { fromArchive(own); } else { fromBackup(own); }
+}
 
-        private void load(Contents backup, Share own) throws IOException {
-            Progress progress = progress();
-            int left;
-            try (progress) {
-                left = new Restore(backup, own, this::connect, tally, terminal()::say).run(threads);
-            }
-            report(
-                    "Restored " + progress.summary(tally.items()) + ". "
-                            + (left == 0 ? "The restore is complete." : "Parts left to other shares: " + left + "."),
-                    Map.of(
-                            "items", backup.items(),
-                            "copied", tally.items(),
-                            "complete", left == 0,
-                            "seconds", progress.seconds()));
-        }
-    }
+private void fromBackup(Share own) throws IOException {
+ if (asOf != null) { throw new IllegalArgumentException(dir + " holds no archive, and a plain backup is of no one time; leave out --as-of"); }
+ Contents backup = Contents.check(dir, threads, mixedShares);
+ String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts()) + ", taken from " + backup.started() + " to " + backup.finished() + ".";
+ if (dryRun && layer == null) {
+   report(whole, Map.of("items", backup.items(), "bytes", backup.bytes(), "parts", backup.parts(), "started", backup.started().toString(), "finished", backup.finished().toString()));
+ } else {
+   terminal().say(whole);
+   use(backup, own);
+ }
+}
+
+private void fromArchive(Share own) throws IOException {
+ Instant time = asOf != null ? asOf.toInstant() : defaultTime();
+ try (Moment moment = Archive.awaiting(dir, time).at(time, layer, scratch)) {
+   terminal().say("Reading the archive as of " + time + ".");
+   use(moment, own);
+ }
+}
+
+/** The archive has gone on since an interrupted restore chose its latest time. */
+private Instant defaultTime() throws IOException {
+ Optional<Instant> begun = Optional.empty();
+ if (!dryRun) { try (MeanderClient client = connect()) { begun = Restore.timeUnderWay(client); } }
+ return begun.isPresent() ? begun.get() : new Archive(dir).latest();
+}
+
+private void use(Source all, Share own) throws IOException {
+ Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
+ Map<String, Object> figures = new HashMap<>();
+ source.time().ifPresent(time -> figures.put("as_of", time.toString()));
+ report(dryRun ? count(source, figures) : load(source, own, figures), figures);
+}
+
+private static String count(Source source, Map<String, Object> figures) throws IOException {
+ LongAdder items = new LongAdder();
+ source.prepare(_ -> true);
+ for (int part = 0; part < source.parts(); part++) { source.read(part, _ -> items.increment()); }
+ figures.put("items", items.sum());
+ return "Items that would be restored: " + Terminal.number(items.sum()) + ".";
+}
+
+private String load(Source source, Share own, Map<String, Object> figures) throws IOException {
+ Progress progress = progress();
+ int left;
+ try (progress) { left = new Restore(source, own, this::connect, tally, terminal()::say).run(threads); }
+ if (source instanceof Contents backup) { figures.put("items", backup.items()); }
+ figures.putAll(Map.of("copied", tally.items(), "complete", left == 0, "seconds", progress.seconds()));
+ return "Restored " + progress.summary(tally.items()) + ". " + (left == 0 ? "The restore is complete." : "Parts left to other shares: " + left + ".");
+}
+}
 }

@@ -56,7 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ImportCommand.class,
             ExportCommand.class,
             BackupCommands.Save.class,
-            BackupCommands.Load.class,
+            BackupCommands.Load.class, ArchiveCommand.class, ReadersCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             UpgradeCommand.class,

@@ -158,7 +158,11 @@ public final class Feed {
         return Poll.of(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait, itemized);
     }
 
-    private Feed in(Area area) {
+    BiConsumer<Scope, Consumer<RecordPage>> pollRecords() {
+ return Poll.ofRecords(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
+}
+
+private Feed in(Area area) {
         return with(new FeedSpec(spec.layers(), area, spec.homes()));
     }
 

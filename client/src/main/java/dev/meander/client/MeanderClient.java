@@ -200,7 +200,13 @@ public final class MeanderClient implements AutoCloseable {
         await(() -> async.beginRestore(number));
     }
 
-    /** See {@link AsyncClient#endRestore}. */
+    /** See {@link AsyncClient#beginRestore(long, String)}. */
+public void beginRestore(long number, String layer) { await(() -> async.beginRestore(number, layer)); }
+
+/** See {@link AsyncClient#countRestored}. */
+public long countRestored(String layer) { return await(() -> async.countRestored(layer)); }
+
+/** See {@link AsyncClient#endRestore}. */
     public void endRestore(long number) {
         await(() -> async.endRestore(number));
     }

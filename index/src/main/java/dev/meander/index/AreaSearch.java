@@ -69,7 +69,7 @@ final class AreaSearch {
                     return false;
                 }
                 if (part.index() != null) {
-                    if (!read(part.span(), part.index())) {
+                    if (!read(part.span(), part.index(), part.layers(layerNames))) {
                         return false;
                     }
                 } else if (survey.mayHold(part.span(), area)) {
@@ -87,11 +87,11 @@ final class AreaSearch {
         return mayRepeat;
     }
 
-    private boolean read(Span span, GroundIndex index) {
+    private boolean read(Span span, GroundIndex index, Collection<Layer> layers) {
         start = span.start();
         stop = span.end();
         long bytesBefore = hits.bytes();
-        Collection<Layer> layers = index.layers(layerNames);
+        
         int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work()) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;

@@ -148,7 +148,7 @@ final class NearestSearch {
             return;
         }
         answered.add(part.span());
-        for (Layer layer : index.layers(layerNames)) {
+        for (Layer layer : part.layers(layerNames)) {
             frontier.add(new Source(index, layer, part.span()));
         }
     }

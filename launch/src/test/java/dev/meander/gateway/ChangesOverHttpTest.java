@@ -1,5 +1,8 @@
 package dev.meander.gateway;
 
+import java.time.Instant;
+import tools.jackson.databind.node.ObjectNode;
+import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -31,6 +34,7 @@ class ChangesOverHttpTest {
     @Test
     void eachKindOfChangeComesInItsForm() {
         String cursor = open("layer=told");
+Instant began = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         String path = Http.item("told", "a");
         http.send("PUT", path, "{'lat':1,'lon':2,'value':'v','fields':{'n':80}}")
                 .ok();
@@ -46,11 +50,12 @@ class ChangesOverHttpTest {
         JsonNode page = http.send("POST", "/v1/changes", "{'layer':['told'],'limit':6,'cursor':'" + cursor + "'}")
                 .ok();
         assertThat(page.findValuesAsString("op")).containsExactly("put", "put", "delete", "put", "drop", "put");
-        assertThat(page.at("/changes/1").toString().replace('"', '\''))
+        assertThat(page.findValuesAsString("time")).hasSize(6).isSorted().allSatisfy(time -> assertThat(Instant.parse(time)).isBetween(began, Instant.now()));
+assertThat(((ObjectNode) page.at("/changes/1")).without("time").toString().replace('"', '\''))
                 .isEqualTo("{'op':'put','layer':'told','id':'a','lat':-40.0,'lon':170.0,'version':'" + version
                         + "','value':'v','fields':{'n':80}}");
-        assertThat(page.at("/changes/2").propertyNames()).containsExactly("op", "layer", "id", "version");
-        assertThat(page.at("/changes/4").propertyNames()).containsExactly("op", "layer");
+        assertThat(page.at("/changes/2").propertyNames()).containsExactly("op", "time", "layer", "id", "version");
+        assertThat(page.at("/changes/4").propertyNames()).containsExactly("op", "time", "layer");
         assertThat(page("layer=told&wait_s=20", page.get("cursor").asString()).findValuesAsString("op"))
                 .containsExactly("expire");
     }

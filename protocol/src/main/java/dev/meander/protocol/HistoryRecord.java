@@ -18,7 +18,8 @@ import java.util.List;
  * One record of the ground's history, read in place. Records lie back to back, on the disk as in a reply.
  *
  * <p>A record is, little-endian: its length (4 bytes), time (8), version (8), key (16), two numbers that depend on its
- * kind (16), its kind (1), the length of the layer (1), the layer, and for an item a {@link Rows row}.
+ * kind (16), its kind (1), the length of the layer (1), the layer, and for an item a {@link Rows row}. From cluster version 5 on a
+ * change has its {@link #wallMicros wall time}: as the second of those numbers, or at the end of a drop.
  */
 public final class HistoryRecord {
     /** Stored by ordinal. */
@@ -47,7 +48,10 @@ public final class HistoryRecord {
     public static final long ALL_LAYERS = -1;
     public static final long NO_ORIGIN = -1;
 
-    private static final int TIME_AT = 4;
+    /** Below the bits of any longitude, which a deletion used to have there. */
+private static final long MAX_WALL_MICROS = 1L << 58;
+
+private static final int TIME_AT = 4;
     private static final int VERSION_AT = 12;
     private static final int KEY_AT = 20;
     private static final int DETAILS_AT = 36;
@@ -70,29 +74,30 @@ public final class HistoryRecord {
     }
 
     /** {@code origin} is the cell that the item was in, or {@link #NO_ORIGIN} if it is new. */
-    public static HistoryRecord put(long time, long cell, ItemName name, byte[] row, long origin) {
-        return of(Kind.PUT, time, Rows.version(row, 0), name.groundKey(cell), origin, 0, name.bytes(), row);
+    public static HistoryRecord put(long time, long cell, ItemName name, byte[] row, long origin, long wallMicros) {
+        return of(Kind.PUT, time, Rows.version(row, 0), name.groundKey(cell), origin, wallMicros, name.bytes(), row);
     }
 
     /** For the row that the step takes from this cell. Its value is left out. */
-    public static HistoryRecord removal(long time, long cell, ItemName name, byte[] row, ChangeRecord step) {
+    public static HistoryRecord removal(long time, long cell, ItemName name, byte[] row, ChangeRecord step, long wallMicros) {
         return of(
                 !step.isDeletion() ? Kind.DEPART : step.isExpiry() ? Kind.EXPIRE : Kind.DELETE,
                 time,
                 step.version(),
                 name.groundKey(cell),
                 Double.doubleToRawLongBits(step.lat()),
-                Double.doubleToRawLongBits(step.lon()),
+                step.isDeletion() ? wallMicros : Double.doubleToRawLongBits(step.lon()),
                 name.bytes(),
                 withoutValue(row));
     }
 
-    public static HistoryRecord erasure(long time, long cell, ItemName name, byte[] row, long cut) {
-        return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, 0, name.bytes(), withoutValue(row));
+    public static HistoryRecord erasure(long time, long cell, ItemName name, byte[] row, long cut, long wallMicros) {
+        return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, wallMicros, name.bytes(), withoutValue(row));
     }
 
-    public static HistoryRecord drop(long time, Span span, String layer, long cut, boolean foundItems) {
-        Key end = span.end();
+    public static HistoryRecord drop(long time, Span span, String layer, long cut, boolean foundItems, long wallMicros) { Key end = span.end();
+byte[] rest = new byte[(foundItems ? 0 : 1) + (wallMicros == 0 ? 0 : Long.BYTES)];
+if (wallMicros != 0) { LONG.set(rest, rest.length - Long.BYTES, wallMicros); }
         return of(
                 Kind.DROP,
                 time,
@@ -101,7 +106,7 @@ public final class HistoryRecord {
                 end.cell(),
                 end.hash(),
                 LayerNames.prefix(layer),
-                new byte[foundItems ? 0 : 1]);
+                rest);
     }
 
     public static HistoryRecord breakOf(long time, Span span, long layerBits) {
@@ -110,9 +115,12 @@ public final class HistoryRecord {
     }
 
     /** The records that fill the array. */
-    public static List<HistoryRecord> listOf(byte[] bytes) {
+    public static List<HistoryRecord> listOf(byte[] bytes) { return listOf(bytes, 0); }
+
+/** Likewise, from this offset on. */
+public static List<HistoryRecord> listOf(byte[] bytes, int from) {
         List<HistoryRecord> records = new ArrayList<>();
-        for (int at = 0; at < bytes.length; at += (int) INT.get(bytes, at)) {
+        for (int at = from; at < bytes.length; at += (int) INT.get(bytes, at)) {
             records.add(new HistoryRecord(bytes, at));
         }
         return records;
@@ -181,8 +189,25 @@ public final class HistoryRecord {
 
     /** Of a drop: whether its span had any. */
     public boolean foundItems() {
-        return row().length == 0;
-    }
+        return (at + length() - rowAt()) % Long.BYTES == 0; }
+
+/**
+ * When the change was logged, by the wall clock of its range's leader, in microseconds since 1970. Without one, as before cluster
+ * version 5, it is the version, which began as such a reading.
+ */
+public long wallMicros() {
+ long wall = switch (kind()) {
+   case PUT, DELETE, EXPIRE, ERASE -> number(DETAILS_AT + Long.BYTES);
+   case DROP -> at + length() - rowAt() < Long.BYTES ? 0 : number(length() - Long.BYTES);
+   case DEPART, BREAK -> 0;
+ };
+ return wall > 0 && wall < MAX_WALL_MICROS ? wall : version();
+}
+
+/** As 0.6.0 reads it. */
+public HistoryRecord withoutDropTime() {
+ return kind() == Kind.DROP ? drop(time, span(), layer(), version(), foundItems(), 0) : this;
+}
 
     /** Of a put: the cell that has its {@link Kind#DEPART}, or {@link #NO_ORIGIN}. */
     public long origin() {

@@ -1,5 +1,6 @@
 package dev.meander.server;
 
+import dev.meander.wire.NamedReader;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
@@ -304,6 +305,12 @@ final class NodeHost implements Host {
     }
 
     @Override
+public Collection<NamedReader> readers() { return controlState().map(ControlState::readers).orElse(List.of()); }
+
+@Override
+public void holdHistory(List<Long> readerTimes) { replicas.history.holdFor(readerTimes, replicas.persistence().changes()); }
+
+@Override
     public List<Timeline> timelines() {
         return controlState().map(state -> state.lineage().timelines()).orElse(List.of());
     }

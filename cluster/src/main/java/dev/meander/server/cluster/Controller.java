@@ -53,6 +53,7 @@ final class Controller {
     private final WritableSurvey writable;
     private final Upgrade upgrade;
     private final AccessKeeper access;
+private final NamedReaders readers;
     private long queueEndNanos;
     private boolean loggingImport;
     /** Of the timelines that it makes: the first one's random rise. */
@@ -67,6 +68,7 @@ final class Controller {
         writable = new WritableSurvey(host);
         upgrade = new Upgrade(host, roster, this::isDrained);
         access = new AccessKeeper(host, roster);
+readers = new NamedReaders(host);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
         statuses = new Statuses(host, roster, rangeTracker, planning::settled);
@@ -76,6 +78,7 @@ final class Controller {
         roster.refresh();
         writable.tick();
         access.tick();
+readers.tick();
         planning.tick();
     }
 
@@ -90,7 +93,8 @@ final class Controller {
             case DRAIN -> drain(request.getDrain(), reply);
             case UPGRADE -> reply.accept(upgrade.answer());
             case ACCESS -> access.answer(request.getAccess(), reply);
-            case LAYOUT -> layout(request.getLayout(), reply);
+            case READER -> readers.answer(request.getReader(), reply);
+case LAYOUT -> layout(request.getLayout(), reply);
             case TIMELINE -> timelines(request.getTimeline(), reply);
             case ORDERS, BODY_NOT_SET ->
                 reply.accept(failed(Failure.Code.INVALID, "not a request that the control range knows"));
@@ -150,7 +154,7 @@ final class Controller {
                 .addAllLags(host.clusterTime().lags.all())
                 .setEpoch(epoch)
                 .setAccessId(host.accessTable().getId())
-                .setWritable(writable.answer())
+                .setWritable(writable.answer()).addAllReaderTimes(readers.times())
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())

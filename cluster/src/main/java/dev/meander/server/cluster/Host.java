@@ -1,5 +1,6 @@
 package dev.meander.server.cluster;
 
+import dev.meander.wire.NamedReader;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
@@ -120,6 +121,12 @@ public interface Host {
 
     /** Replicated like the roster. */
     List<Timeline> timelines();
+
+/** Replicated like the roster. */
+Collection<NamedReader> readers();
+
+/** Has this server keep its history after these times. */
+void holdHistory(List<Long> readerTimes);
 
     /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
     void propose(Command.Builder command, Consumer<Boolean> applied);

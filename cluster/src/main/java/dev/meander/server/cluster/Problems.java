@@ -53,6 +53,7 @@ final class Problems {
     private final Set<Long> barriers = new TreeSet<>();
     private final List<Problem> problems = new ArrayList<>();
     private boolean inRestore;
+private String restoreLayer = "";
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
     Problems(Policy policy, List<ServerState> states, Detours detours, Map<Long, DiskState> disks) {
@@ -131,6 +132,7 @@ final class Problems {
             long silenceNanos) {
         RangeDescriptor range = state.range();
         inRestore |= state.load().getInRestore();
+restoreLayer = state.load().getInRestore() ? state.load().getRestoreLayer() : restoreLayer;
         if (Barriers.isInForce(range)) {
             barriers.add(range.getBarrier().getId());
         }
@@ -256,7 +258,7 @@ final class Problems {
     private void addRangeProblems(boolean tiled) {
         if (inRestore) {
             problems.add(problem(
-                    "The restore of a backup is unfinished, so reads and writes fail.",
+                    restoreLayer.isEmpty() ? "The restore of a backup is unfinished, so reads and writes fail." : "The restore of the layer " + restoreLayer + " is unfinished, so its reads and writes fail.",
                     "If none is running, run the same `meander restore` again. To give it up, run `meander drop "
                             + LayerNames.RESTORE + "`, and then drop the layers that it has loaded."));
         }

@@ -1,5 +1,7 @@
 package dev.meander.server.control;
 
+import dev.meander.wire.NamedReader;
+import java.util.TreeMap;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.server.range.history.Lineage;
@@ -18,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The roster of servers, the bulk import that is expected, the timelines, the grants and the wall clocks' lead: all that the
+ * The roster of servers, the bulk import that is expected, the timelines, the grants, the named readers and the wall clocks' lead: all that the
  * control range replicates. It has no rows, and never splits.
  */
 public final class ControlState implements RangeState {
@@ -28,6 +30,7 @@ public final class ControlState implements RangeState {
     private ClockLead clockLead;
     private Lineage lineage;
     private AccessTable access;
+private final Map<String, NamedReader> readers = new TreeMap<>();
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
@@ -35,7 +38,8 @@ public final class ControlState implements RangeState {
         clockLead = meta.getClockLead();
         access = meta.getAccess();
         lineage = new Lineage(meta.getTimelinesList());
-        meta.getRosterList().forEach(this::put);
+        meta.getReadersList().forEach(reader -> readers.put(reader.getName(), reader));
+meta.getRosterList().forEach(this::put);
     }
 
     public Collection<Server> roster() {
@@ -54,7 +58,9 @@ public final class ControlState implements RangeState {
         return access;
     }
 
-    public Lineage lineage() {
+    public Collection<NamedReader> readers() { return readers.values(); }
+
+public Lineage lineage() {
         return lineage;
     }
 
@@ -64,7 +70,8 @@ public final class ControlState implements RangeState {
             clockLead = command.getClockLead();
         } else if (command.hasAccess()) {
             access = command.getAccess().getReplaces() == access.getId() ? command.getAccess() : access;
-        } else if (command.hasTimeline()) {
+        } else if (command.hasReader()) { NamedReader reader = command.getReader(); readers.compute(reader.getName(), (_, _) -> reader.getRemove() ? null : reader);
+} else if (command.hasTimeline()) {
             lineage = lineage.reaching(command.getTimeline());
         } else if (!command.hasExpect()) {
             enroll(command.getEnroll());
@@ -94,7 +101,7 @@ public final class ControlState implements RangeState {
     public RangeMeta meta() {
         RangeMeta.Builder meta = RangeMeta.newBuilder()
                 .addAllRoster(roster.values())
-                .setExpected(expected)
+                .setExpected(expected).addAllReaders(readers.values())
                 .addAllTimelines(lineage.timelines());
         if (access.getId() != 0) {
             meta.setAccess(access);

@@ -1,5 +1,6 @@
 package dev.meander.gateway.json;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.Explain;
@@ -86,7 +87,9 @@ public final class Json {
                         .writeNumberProperty("count", layer.getValue().longValue())));
     }
 
-    public static byte[] policy(boolean protects) {
+    public static byte[] readers(ClusterStatus status) { return object(json -> objects(json, "readers", status.getReadersList(), reader -> reader(json, reader))); }
+
+public static byte[] policy(boolean protects) {
         return object(json -> json.writeBooleanProperty("protected", protects));
     }
 
@@ -117,7 +120,8 @@ public final class Json {
                     .writeBooleanProperty("current", status.getCurrent())
                     .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
-            objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
+            objects(json, "readers", status.getReadersList(), reader -> reader(json, reader));
+objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
             objects(json, "notices", status.getNoticesList(), notice -> problem(json, notice));
         });
     }
@@ -219,7 +223,17 @@ public final class Json {
         json.writeEndArray();
     }
 
-    private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
+    private static void reader(JsonGenerator json, ClusterStatus.Reader reader) {
+ json.writeStringProperty("name", reader.getName());
+ if (reader.getCompleteUntilMs() == 0) {
+   json.writeNullProperty("complete_until").writeNullProperty("lag_s");
+ } else {
+   json.writeStringProperty("complete_until", Instant.ofEpochMilli(reader.getCompleteUntilMs()).toString()).writeNumberProperty("lag_s", reader.getLagMs() / 1e3);
+ }
+ json.writeNumberProperty("silent_s", reader.getSilentMs() / 1e3);
+}
+
+private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
         json.writeArrayPropertyStart(name);
         for (T value : values) {
             json.writeStartObject();

@@ -1,5 +1,6 @@
 package dev.meander.server.feed;
 
+import dev.meander.protocol.Protocol;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -176,7 +177,7 @@ final class Backfill {
         HistoryRequest.Builder request = HistoryRequest.newBuilder()
                 .setPast(true)
                 .setThinned(layers == 0)
-                .setDepartures(true)
+                .setDepartures(true).setDropTimes(services.version().current() >= Protocol.SINCE_0_7)
                 .setHomes(Wire.of(Span.HOMES))
                 .setAfter(asked.getFirst().after())
                 .setUntil(asked.stream()

@@ -136,7 +136,8 @@ final class HistoryScan {
         for (int at = 0; at < block.length(); ) {
             HistoryRecord record = new HistoryRecord(bytes, at);
             if (record.time() <= through && filter.wants(record) && !isRepeat(record)) {
-                wanted.add(new HistoryRecord(bytes, at));
+                HistoryRecord kept = new HistoryRecord(bytes, at);
+wanted.add(request.getDropTimes() ? kept : kept.withoutDropTime());
             }
             at += record.length();
         }

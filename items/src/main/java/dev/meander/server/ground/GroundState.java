@@ -629,9 +629,7 @@ public final class GroundState implements RangeState {
     }
 
     @Override
-    public boolean isInRestore() {
-        return fence.isRaised();
-    }
+    public RestoreFence restoreFence() { return fence; }
 
     @Override
     public long items() {

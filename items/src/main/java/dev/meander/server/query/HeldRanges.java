@@ -1,5 +1,6 @@
 package dev.meander.server.query;
 
+import dev.meander.server.range.state.RestoreFence;
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
@@ -133,14 +134,8 @@ final class HeldRanges implements AutoCloseable {
         return rounds;
     }
 
-    boolean isAnyInRestore() {
-        for (int i = 0; i < held.size(); i++) {
-            if (held.get(i).state().isInRestore()) {
-                return true;
-            }
-        }
-        return false;
-    }
+    /** That of a range which a restore has closed to any of these layers. No layers means all. */
+@Nullable RestoreFence fenceAgainst(List<String> layers) { for (int i = 0; i < held.size(); i++) { RestoreFence fence = held.get(i).state().restoreFence(); if (fence.closesAny(layers)) { return fence; } } return null; }
 
     List<Replica> held() {
         return held;

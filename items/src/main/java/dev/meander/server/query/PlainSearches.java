@@ -90,7 +90,7 @@ public final class PlainSearches {
                     || ground.metGap()
                     || !ranges.awaited().isEmpty()
                     || !ranges.isOneInstant(searchedNanos)
-                    || ranges.isAnyInRestore()) {
+                    || ranges.fenceAgainst(request.getLayersList()) != null) {
                 return -1;
             }
             rowBytes = found.mostBytes();

@@ -99,8 +99,8 @@ public final class ScanService {
             }
             return;
         }
-        if (first && replica.state().isInRestore()) {
-            reply.accept(Message.newBuilder().setFailure(RestoreFence.NO_READS));
+        if (first && replica.state().restoreFence().closesAny(request.getLayersList())) {
+            reply.accept(Message.newBuilder().setFailure(replica.state().restoreFence().noReads()));
             return;
         }
         long index = first ? replica.applied() : request.getIndex();

@@ -1,5 +1,8 @@
 package dev.meander.server.restore;
 
+import dev.meander.protocol.ItemName;
+import com.google.common.base.Utf8;
+import dev.meander.protocol.Protocol;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
@@ -23,7 +26,7 @@ public record RestoreService(Services services, Replicas replicas) {
     public void handle(BeginRestore request, Consumer<Message.Builder> reply) {
         Consumer<Failure> refuse = failure -> reply.accept(Message.newBuilder().setFailure(failure));
         Key key = Wire.key(request.getKey());
-        Failure unfit = whyUnfit(key, request.getNumber());
+        Failure unfit = whyUnfit(key, request);
         Replica replica = unfit == null ? replicas.owning(key) : null;
         if (replica == null) {
             refuse.accept(unfit != null ? unfit : replicas.notHere(key));
@@ -35,7 +38,7 @@ public record RestoreService(Services services, Replicas replicas) {
         Consumer<@Nullable Object> complete = refusal -> {
             if (refusal != null) {
                 refuse.accept((Failure) refusal);
-            } else if (isDropping(replica)) {
+            } else if (isDropping(replica, request.getLayer())) {
                 refuse.accept(Wire.failure(Failure.Code.UNAVAILABLE, "a restore waits for the drop that is under way"));
             } else if (replica.span().contains(key)) {
                 // Parts that have split off since have the entry too, and a range that has been absorbed takes it on.
@@ -47,7 +50,7 @@ public record RestoreService(Services services, Replicas replicas) {
             }
         };
         Command command = Command.newBuilder()
-                .setRestore(RestoreStep.newBuilder().setBegun(request.getNumber()))
+                .setRestore(RestoreStep.newBuilder().setBegun(request.getNumber()).setLayer(request.getLayer()))
                 .build();
         if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
             lost.run();
@@ -55,16 +58,22 @@ public record RestoreService(Services services, Replicas replicas) {
     }
 
     /** No drop begins from now on, but an earlier one may have yet to cut. */
-    private static boolean isDropping(Replica replica) {
+    private static boolean isDropping(Replica replica, String onlyLayer) {
         return replica.state().meta().getCutsList().stream()
                 .anyMatch(cut ->
-                        cut.getCleared() == 0 && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
+                        cut.getCleared() == 0 && (onlyLayer.isEmpty() || onlyLayer.equals(cut.getDrop().getLayer())) && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
     }
 
-    private @Nullable Failure whyUnfit(Key key, long number) {
+    private @Nullable Failure whyUnfit(Key key, BeginRestore request) {
         if (!Span.GROUND.contains(key) && !Span.HOMES.contains(key)) {
             return Wire.failure(Failure.Code.INVALID, "a restore begins on the ground and in the homes");
         }
-        return RestoreFence.whyUnfit(number, services);
+        if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES || request.getLayer().equals(LayerNames.RESTORE)) {
+ return Wire.failure(Failure.Code.INVALID, "no restore can be of this layer");
+}
+if (!request.getLayer().isEmpty() && services.version().current() < Protocol.SINCE_0_7) {
+ return Wire.failure(Failure.Code.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
+}
+return RestoreFence.whyUnfit(request.getNumber(), services);
     }
 }

@@ -158,7 +158,7 @@ public final class Computer {
         return carriedNanos + (long) ((world.now() - missedNanos() + processor.backlogNanos()) * clockRate);
     }
 
-    long wallMicros() {
+    public long wallMicros() {
         return wallOffsetMicros + (long) (elapsedNanos() * wallShare) / MICROS;
     }
 

@@ -85,7 +85,7 @@ public final class Backup {
             if (retry.call(() -> Ledger.isUnderWay(client))) {
                 throw new MeanderException(
                         ErrorCode.CONFLICT,
-                        "the cluster is only partly restored, as its layer " + Ledger.LAYER
+                        "the cluster, or a layer of it, is only partly restored, as its layer " + Ledger.LAYER
                                 + " shows. Finish the restore, or drop that layer to back up what is there");
             }
             long items = retry.call(client::layers).values().stream()

@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A folder that has been found to hold a whole, undamaged backup. Its parts are numbered from 0, through all shares. */
-public final class Contents {
+public final class Contents implements Source {
     private record Listed(Part part, Part.Summary summary) {
         void check() throws IOException {
             if (!part.check().equals(Optional.of(summary))) {
@@ -127,7 +127,8 @@ public final class Contents {
         return total(Part.Summary::bytes);
     }
 
-    public int parts() {
+    @Override
+public int parts() {
         return parts.size();
     }
 
@@ -141,8 +142,8 @@ public final class Contents {
                 .toList());
     }
 
-    /** The items that never expire. */
-    long lasting() {
+    @Override
+public long lasting() {
         return total(Part.Summary::lasting);
     }
 
@@ -150,22 +151,24 @@ public final class Contents {
         return parts.get(part).summary.items();
     }
 
-    /** The same for every copy of this backup, and for no other. */
-    String id() {
+    @Override
+public String id() {
         Hasher hasher = Hashing.sha256().newHasher();
         parts.forEach(listed -> hasher.putString(listed.summary.checksum(), UTF_8));
         return hasher.hash().toString();
     }
 
     /** Checks the part once more, as hours may have passed. */
-    void read(int part, Consumer<Row> sink) throws IOException {
+    @Override
+public void read(int part, Consumer<Row> sink) throws IOException {
         Listed listed = parts.get(part);
         listed.check();
         listed.part.read(listed.summary.items(), sink);
     }
 
     /** Names are hashed into parts, so the first few are a uniform sample. Every machine draws the same. */
-    Sample sample() throws IOException {
+    @Override
+public Sample sample() throws IOException {
         List<Sample.Entry> entries = new ArrayList<>();
         int size = Sample.sizeFor(items());
         for (int part = 0; part < parts() && entries.size() < size; part++) {

@@ -1,5 +1,9 @@
 package dev.meander.transfer.backup;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.HashMap;
+import java.time.Instant;
+import java.util.Optional;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -35,16 +39,54 @@ final class Ledger {
     /** Counts the recoveries before the parts were done. A later one may have lost some of their items. */
     private static final String EPOCH_FIELD = "epoch";
 
-    /** @param number for {@link Write#restoring} */
+    /** Of the parts that are done: the items that never expire. */
+private static final String LASTING_FIELD = "lasting";
+
+private static final String ONE_LAYER_FIELD = "one_layer";
+
+/** The source's time, in milliseconds, if it has one. */
+private static final String TIME_FIELD = "as_of";
+
+/** @param number for {@link Write#restoring} */
     record Progress(long number, long epoch, BitSet done) {}
 
     private final MeanderClient client;
     private final String backup;
 
-    Ledger(MeanderClient client, String backup) {
-        this.client = client;
-        this.backup = backup;
-    }
+/** The only one that is restored, or empty. */
+private final String layer;
+
+private final Map<String, Object> description = new HashMap<>();
+
+Ledger(MeanderClient client, Source source) {
+ this.client = client;
+ this.backup = source.id();
+ this.layer = source instanceof OneLayer one ? one.into() : "";
+ description.put(BACKUP_FIELD, backup);
+ description.put(ONE_LAYER_FIELD, !layer.isEmpty());
+ source.time().ifPresent(time -> description.put(TIME_FIELD, time.toEpochMilli()));
+}
+
+/** That of the source of the restore that is under way, if there is one and it has one. */
+static Optional<Instant> timeUnderWay(MeanderClient client) {
+ return client.get(LAYER, ID).filter(ledger -> !isClaim(client, ledger)).map(ledger -> number(ledger, TIME_FIELD)).filter(millis -> millis != 0).map(Instant::ofEpochMilli);
+}
+
+/** Fails as {@link #open} would just now, but changes nothing. */
+void probe() {
+ long items = client.get(LAYER, ID).isPresent() ? 0 : count();
+ Item ledger = client.get(LAYER, ID).orElse(null);
+ if (ledger == null && items > 0) {
+   throw isOpen(client, layer.isEmpty() ? LAYER : layer) ? notEmpty(items) : lost();
+ } else if (ledger != null && !isClaim(client, ledger)) {
+   own(ledger);
+ }
+}
+
+/** What a restore of all layers counts includes the ledger. */
+private long count() { return layer.isEmpty() ? client.countAll() : client.countRestored(layer); }
+
+private boolean hasOnlyLedger() { return count() == (layer.isEmpty() ? 1 : 0); }
 
     /** Whether the cluster may hold a part of any backup. */
     static boolean isUnderWay(MeanderClient client) {
@@ -55,26 +97,29 @@ final class Ledger {
     Progress open() {
         while (true) {
             // In this order, another machine's items are never seen without its ledger.
-            long items = client.get(LAYER, ID).isPresent() ? 0 : client.countAll();
+            long items = client.get(LAYER, ID).isPresent() ? 0 : count();
             Item ledger = client.get(LAYER, ID).orElse(null);
             if (ledger == null && items > 0) {
-                throw isOpen(client) ? notEmpty(items) : lost();
+                throw isOpen(client, layer.isEmpty() ? LAYER : layer) ? notEmpty(items) : lost();
             } else if (ledger == null) {
                 saved(claim(true).ifAbsent());
             } else if (Boolean.FALSE.equals(ledger.fields().get(CLAIM_FIELD))) {
                 client.endRestore(ledger.version());
-            } else if (isClaim(client, ledger)) {
+            } else if (isClaim(client, ledger) && !backup.equals(ledger.fields().get(BACKUP_FIELD))) {
+// A number must stand for one layer, or for all, in every range.
+saved(claim(true).ifVersion(ledger.version()));
+} else if (isClaim(client, ledger)) {
                 decide(ledger.version());
             } else if (number(own(ledger)) == 0) {
                 // 0.3.0 has begun it.
                 client.beginRestore(ledger.version());
-                saved(put(done(ledger), ledger.version(), 0).ifVersion(ledger.version()));
+                saved(put(done(ledger), 0, ledger.version(), 0).ifVersion(ledger.version()));
             } else if (epoch(ledger) < lastRecovery()) {
-                saved(put(new BitSet(), number(ledger), lastRecovery()).ifVersion(ledger.version()));
+                saved(put(new BitSet(), 0, number(ledger), lastRecovery()).ifVersion(ledger.version()));
             } else {
                 // Also just after `decide`: only this second entry is sure to follow every drop that the first did not
                 // stop.
-                client.beginRestore(number(ledger));
+                client.beginRestore(number(ledger), layer);
                 return new Progress(number(ledger), epoch(ledger), done(ledger));
             }
         }
@@ -82,22 +127,20 @@ final class Ledger {
 
     /** Makes the claim of this version a restore of that number, or withdraws it. A cluster in use is not even closed. */
     private void decide(long claim) {
-        boolean empty = client.countAll() == 1;
+        boolean empty = hasOnlyLedger();
         if (empty) {
-            client.beginRestore(claim);
-            empty = client.countAll() == 1;
+            client.beginRestore(claim, layer);
+            empty = hasOnlyLedger();
         }
-        saved((empty ? put(new BitSet(), claim, lastRecovery()) : claim(false)).ifVersion(claim));
+        saved((empty ? put(new BitSet(), 0, claim, lastRecovery()) : claim(false)).ifVersion(claim));
     }
 
     /** 0.4.0 and 0.5.0 gave a claim its number before they closed the cluster, and may have got no further. */
     private static boolean isClaim(MeanderClient client, Item ledger) {
-        return ledger.fields().containsKey(CLAIM_FIELD) || (number(ledger) != 0 && isOpen(client));
+        return ledger.fields().containsKey(CLAIM_FIELD) || (number(ledger) != 0 && !Boolean.TRUE.equals(ledger.fields().get(ONE_LAYER_FIELD)) && isOpen(client, LAYER));
     }
 
-    private static boolean isOpen(MeanderClient client) {
-        try {
-            client.count(LAYER);
+    private static boolean isOpen(MeanderClient client, String layer) { try { client.count(layer);
             return true;
         } catch (MeanderException e) {
             if (!String.valueOf(e.getMessage()).contains("until `meander restore` is complete")) {
@@ -108,26 +151,23 @@ final class Ledger {
     }
 
     /** Records that all of a part is saved. Gives the parts that are done. */
-    synchronized BitSet mark(Progress begun, int part) {
+    synchronized BitSet mark(Progress begun, int part, long lasting) {
         while (true) {
             Item ledger = current(begun);
             BitSet done = done(ledger);
-            done.set(part);
-            if (saved(put(done, begun.number, begun.epoch).ifVersion(ledger.version()))) {
+            long total = number(ledger, LASTING_FIELD) + (done.get(part) ? 0 : lasting); done.set(part); if (saved(put(done, total, begun.number, begun.epoch).ifVersion(ledger.version()))) {
                 return done;
             }
         }
     }
 
-    /** For a restore whose parts are all done. Fails if the cluster has fewer items that never expire than this. */
-    void check(Progress begun, long lasting) {
-        long items = client.countLasting() - 1;
+    /** For a restore whose parts are all done. Fails if the cluster has fewer items that never expire than this, or than those parts. */
+void check(Progress begun, long least) { long items = layer.isEmpty() ? client.countLasting() - 1 : count();
         // It was among them only if it is still there.
-        current(begun);
-        if (items < lasting) {
+        long lasting = Math.max(least, number(current(begun), LASTING_FIELD)); if (items < lasting) {
             throw conflict("every part was restored, but the cluster has " + items + " items that never expire, and"
                     + " the backup " + lasting + ". Some were lost or deleted meanwhile. Drop the layer " + LAYER
-                    + " to keep what is there. To restore again, drop the other layers after that");
+                    + " to keep what is there. To restore again, drop " + (layer.isEmpty() ? "the other layers" : layer) + " after that");
         }
     }
 
@@ -159,13 +199,14 @@ final class Ledger {
     }
 
     private static long epoch(Item ledger) {
-        return ledger.fields().get(EPOCH_FIELD) instanceof Number epoch ? epoch.longValue() : 0;
-    }
+        return number(ledger, EPOCH_FIELD); }
 
-    private Item own(Item ledger) {
+private static long number(Item ledger, String field) { return ledger.fields().get(field) instanceof Number number ? number.longValue() : 0; }
+
+    @CanIgnoreReturnValue
+private Item own(Item ledger) {
         if (!backup.equals(ledger.fields().get(BACKUP_FIELD))) {
-            throw conflict("the cluster holds an unfinished restore of another backup. Finish that, or drop the layer "
-                    + LAYER + " and then all others");
+            throw conflict("the cluster holds an unfinished restore of another backup, time or layer. Finish that, or drop the layer " + LAYER + " and then what it has loaded");
         }
         return ledger;
     }
@@ -178,15 +219,14 @@ final class Ledger {
         return BitSet.valueOf(ledger.value());
     }
 
-    private Write put(BitSet done, long number, long epoch) {
-        return put(done, Map.of(BACKUP_FIELD, backup, NUMBER_FIELD, Long.toString(number), EPOCH_FIELD, epoch));
+    private Write put(BitSet done, long lasting, long number, long epoch) { return put(done, Map.of(LASTING_FIELD, lasting, NUMBER_FIELD, Long.toString(number), EPOCH_FIELD, epoch));
     }
 
     private Write claim(boolean stands) {
-        return put(new BitSet(), Map.of(BACKUP_FIELD, backup, CLAIM_FIELD, stands));
+        return put(new BitSet(), Map.of(CLAIM_FIELD, stands));
     }
 
-    private static Write put(BitSet done, Map<String, Object> fields) {
+    private Write put(BitSet done, Map<String, Object> state) { Map<String, Object> fields = new HashMap<>(description); fields.putAll(state);
         return Write.put(LAYER, ID, -90, 0, done.toByteArray()).fields(fields);
     }
 
@@ -203,15 +243,14 @@ final class Ledger {
     }
 
     /** Nothing then says which backup the items are of, so no run may add to them. */
-    private static MeanderException lost() {
+    private MeanderException lost() {
         return conflict(
                 "the cluster is closed by an unfinished restore whose record is gone, as after a recovery. It may hold"
                         + " only a part of the backup. Drop the layer " + LAYER
-                        + " and then all others, and restore again");
+                        + " and then " + (layer.isEmpty() ? "all others" : layer) + ", and restore again");
     }
 
-    private static MeanderException notEmpty(long items) {
-        return conflict("the cluster has " + items + (items == 1 ? " item" : " items")
+    private MeanderException notEmpty(long items) { return conflict((layer.isEmpty() ? "the cluster" : "the layer " + layer) + " has " + items + (items == 1 ? " item" : " items")
                 + ", and a restore needs an empty one. Nothing was written, and no restore is left to resume:"
                 + " one that was interrupted in its last step is complete");
     }

@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.transfer.SealedJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -45,11 +46,7 @@ record Manifest(
     /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. */
     private static final int FORMAT = 2;
 
-    private static final JsonMapper JSON = new JsonMapper();
-    private static final byte[] END = "}\n".getBytes(UTF_8);
-
-    /** Several times the manifest of the most parts. */
-    private static final long MAX_BYTES = 64 << 20;
+    private static final SealedJson JSON = new SealedJson("backup", "the manifest of a backup", FORMAT);
 
     static Manifest plan(Share share, @Nullable String name, List<String> servers, int slices) {
         return new Manifest(
@@ -64,19 +61,7 @@ record Manifest(
 
     static Manifest read(Path dir, Share share) throws IOException {
         Path file = dir.resolve(share.manifestFile());
-        byte[] bytes = Files.size(file) > MAX_BYTES ? new byte[0] : Files.readAllBytes(file);
-        int start = seal(new byte[0]).length - END.length;
-        int end = bytes.length - END.length;
-        if (end < start || !Arrays.equals(bytes, seal(Arrays.copyOfRange(bytes, start, end)))) {
-            throw new IllegalArgumentException(file + " is damaged, or is not the manifest of a backup");
-        }
-        JsonNode body = JSON.readTree(bytes).path("backup");
-        int format = body.path("format").asInt();
-        if (format < 1 || format > FORMAT) {
-            throw new IllegalArgumentException(
-                    file + " has format " + body.path("format") + ", and this release reads only 1 to " + FORMAT);
-        }
-        Manifest manifest = JSON.treeToValue(body, Manifest.class);
+Manifest manifest = JSON.read(file, Manifest.class);
         if (!manifest.share.equals(share)) {
             throw new IllegalArgumentException(file + " is the manifest of share " + manifest.share);
         }
@@ -107,14 +92,8 @@ record Manifest(
     }
 
     void write(Path dir) throws IOException {
-        byte[] bytes = seal(JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        byte[] bytes = JSON.encode(this);
         WholeFile.write(dir.resolve(share.manifestFile()), out -> out.write(bytes));
-    }
-
-    /** JSON that holds the body and its checksum, each at a fixed place. */
-    private static byte[] seal(byte[] body) {
-        String start = "{\"sha256\": \"" + Hashing.sha256().hashBytes(body) + "\", \"backup\": ";
-        return Bytes.concat(start.getBytes(UTF_8), body, END);
     }
 
     private static Instant now() {

@@ -1,5 +1,9 @@
 package dev.meander.transfer.backup;
 
+import java.time.Instant;
+import java.util.Optional;
+import dev.meander.transfer.Sample;
+import java.util.concurrent.atomic.LongAdder;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
@@ -15,19 +19,19 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Loads a backup into an empty cluster, or the parts that the cluster's {@link Ledger} still lacks. */
+/** Loads a source into an empty cluster, or {@link OneLayer} into an empty layer, or the parts that the cluster's {@link Ledger} still lacks. */
 public final class Restore {
     /** Less than this is loaded before its ranges could be laid out. */
     private static final long MIN_LAYOUT_BYTES = 1 << 20;
 
-    private final Contents backup;
+    private final Source backup;
     private final Share share;
     private final Supplier<MeanderClient> connect;
     private final Tally tally;
     private final Consumer<String> notes;
 
     /** @param share of the parts, whatever shares they were written in */
-    public Restore(Contents backup, Share share, Supplier<MeanderClient> connect, Tally tally, Consumer<String> notes) {
+    public Restore(Source backup, Share share, Supplier<MeanderClient> connect, Tally tally, Consumer<String> notes) {
         this.backup = backup;
         this.share = share;
         this.connect = connect;
@@ -35,7 +39,10 @@ public final class Restore {
         this.notes = notes;
     }
 
-    /**
+    /** The time that an unfinished restore from an archive is of. */
+public static Optional<Instant> timeUnderWay(MeanderClient client) { return Ledger.timeUnderWay(client); }
+
+/**
      * Gives how many parts the other shares have left to do. With none, the restore is complete.
      *
      * @throws MeanderException with {@code CONFLICT} if the cluster has items that are not from this restore
@@ -46,36 +53,28 @@ public final class Restore {
         try (MeanderClient client = connect.get()) {
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
-            Ledger ledger = new Ledger(client, backup.id());
+            Ledger ledger = new Ledger(client, backup);
+// Preparing may take long, so a cluster that is not empty fails first.
+retry.run(ledger::probe);
+backup.prepare(part -> part == 0 || isOwn(part));
+Sample sample = backup.sample();
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
             BitSet done = progress.done().get(0, parts);
             List<Integer> own = IntStream.range(0, parts)
-                    .filter(part -> part % share.of() == share.number() - 1 && !done.get(part))
+                    .filter(part -> isOwn(part) && !done.get(part))
                     .boxed()
                     .toList();
             if (!done.isEmpty()) {
                 notes.accept("Resuming: " + done.cardinality() + " of " + parts + " parts are restored.");
-            } else if (backup.bytes() >= MIN_LAYOUT_BYTES) {
-                layOut(client);
-            }
-            tally.expect(own.stream()
-                    .filter(part -> part < backup.parts())
-                    .mapToLong(backup::items)
-                    .sum());
+            } else if (sample.bytes() >= MIN_LAYOUT_BYTES) { layOut(client, sample); }
+            tally.expect(sample.items() * own.size() / parts);
             AtomicInteger left = new AtomicInteger(parts - done.cardinality());
             Workers.each(threads, own, connect, (sender, part) -> {
-                if (part < backup.parts()) {
-                    load(
-                            sender,
-                            servers,
-                            new Loader.Portion(backup.parts(), Math.min(threads, own.size())),
-                            number,
-                            part);
-                }
+                long lasting = part < backup.parts() ? load(sender, servers, new Loader.Portion(slices(), Math.min(threads, own.size())), number, part) : 0;
                 left.accumulateAndGet(
                         parts
-                                - retry.call(() -> ledger.mark(progress, part))
+                                - retry.call(() -> ledger.mark(progress, part, lasting))
                                         .get(0, parts)
                                         .cardinality(),
                         Math::min);
@@ -89,9 +88,12 @@ public final class Restore {
         }
     }
 
-    private void layOut(MeanderClient client) throws IOException {
-        try {
-            Layout.prepare(client, backup.sample());
+    private boolean isOwn(int part) { return part % share.of() == share.number() - 1; }
+
+/** In another layer, the names of one part have any hash. */
+private int slices() { return backup instanceof OneLayer one && !one.layer().equals(one.into()) ? 1 : backup.parts(); }
+
+private void layOut(MeanderClient client, Sample sample) { try { Layout.prepare(client, sample);
         } catch (MeanderException e) {
             if (e.code() == ErrorCode.UNAUTHORIZED) {
                 throw e;
@@ -100,7 +102,8 @@ public final class Restore {
         }
     }
 
-    private void load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
+    /** Gives how many of its items never expire. */
+private long load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
             throws IOException {
         Loader.Sender sender = (writes, packed) -> Loader.Sender.of(client.async())
                 .send(writes.stream().map(write -> write.restoring(number)).toList(), packed);
@@ -109,8 +112,6 @@ public final class Restore {
                 servers,
                 portion,
                 (_, why) -> why + ". If the restore is unfinished, run the same command again to resume");
-        backup.read(part, loader);
-        loader.finish();
-        tally.add(loader.saved());
+        LongAdder lasting = new LongAdder(); backup.read(part, loader.andThen(row -> lasting.add(row.ttl() == null ? 1 : 0))); loader.finish(); tally.add(loader.saved()); return lasting.sum();
     }
 }

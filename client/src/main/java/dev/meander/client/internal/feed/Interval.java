@@ -1,5 +1,6 @@
 package dev.meander.client.internal.feed;
 
+import dev.meander.protocol.Protocol;
 import com.google.common.math.IntMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
@@ -90,7 +91,7 @@ final class Interval {
     HistoryRequest.Builder request(int servers) {
         int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
         return question.toBuilder()
-                .setTimeline(position.getTimeline())
+                .setTimeline(position.getTimeline()).setDropTimes(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
                 .setLastRecord(ofAllGround ? position.getLastRecord() : 0)
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))

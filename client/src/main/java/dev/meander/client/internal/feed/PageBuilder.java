@@ -1,5 +1,8 @@
 package dev.meander.client.internal.feed;
 
+import java.time.Instant;
+import dev.meander.protocol.Rows;
+import java.time.temporal.ChronoUnit;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
@@ -15,41 +18,50 @@ import java.util.function.LongSupplier;
 
 /** Turns records into the changes of one page, and moves the position past them. */
 final class PageBuilder {
+/** What a page has for its changes. */
+enum Form { CHANGES, ITEMIZED_CHANGES, RECORDS }
+
     private static final long MAX_BYTES = 16 << 20;
+
+/** What a record takes in memory beyond its bytes. */
+private static final long RECORD_BYTES = 48;
 
     /** With more layers being dropped at once, a drop may come again. That does no harm: its layer has no change in between. */
     private static final int REMEMBERED_DROPS = 16;
 
     final boolean itemized;
 
-    private final FeedSpec feed;
+    private final boolean keepsRecords;
+private final FeedSpec feed;
     private final FeedPosition.Builder position;
     private final int limit;
     private final long maxHeapBytes;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
-    private final List<FeedPosition> positions = new ArrayList<>();
+    private final List<HistoryRecord> records = new ArrayList<>();
+private final List<FeedPosition> positions = new ArrayList<>();
     private FeedPosition marked;
     private long storedBytes;
     private long heapBytes;
 
-    PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, boolean itemized, Scope scope) {
+    PageBuilder(FeedSpec feed, FeedPosition.Builder position, int limit, Form form, Scope scope) {
         this.feed = feed;
         this.position = position;
         this.limit = limit;
-        this.itemized = itemized;
+        this.itemized = form == Form.ITEMIZED_CHANGES;
+this.keepsRecords = form == Form.RECORDS;
         this.marked = position.build();
         this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;
         this.timeMillis = scope.cluster.peers::timeMillis;
         // Timers and requests of earlier rounds may keep this object, which is then no longer counted.
-        scope.onRelease(changes::clear);
+        scope.onRelease(() -> { changes.clear(); records.clear(); });
     }
 
     /** Takes all records from the position up to that time, in order. False if they did not all fit. */
-    boolean addAll(List<HistoryRecord> records, long through) {
+    boolean addAll(List<HistoryRecord> read, long through) {
         long firstTime = position.getTime() + 1;
         HistoryRecord last = null;
-        for (HistoryRecord record : records) {
+        for (HistoryRecord record : read) {
             if (record.time() == firstTime && record.hash() < position.getHash()) {
                 continue;
             }
@@ -79,29 +91,46 @@ final class PageBuilder {
         }
     }
 
-    void addPut(ItemName name, byte[] row) {
+    /** Of a snapshot. */
+void addRow(ItemName name, byte[] row) {
+ if (keepsRecords) {
+   keep(HistoryRecord.put(0, 0, name, row, HistoryRecord.NO_ORIGIN, 0));
+ } else {
+   addPut(name, row, Rows.version(row, 0));
+ }
+}
+
+private void keep(HistoryRecord record) {
+ records.add(record);
+ storedBytes += record.length();
+ heapBytes += RECORD_BYTES + record.length();
+}
+
+private static Instant instant(long micros) { return Instant.EPOCH.plus(micros, ChronoUnit.MICROS); }
+
+private void addPut(ItemName name, byte[] row, long wallMicros) {
         if (feed.contains(row)) {
             Item item = StoredRows.item(name, row, timeMillis.getAsLong());
-            changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item));
+            changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item, instant(wallMicros)));
             storedBytes += row.length;
             heapBytes += Outbox.bytesOf(item);
         }
     }
 
     boolean isFull() {
-        return changes.size() >= limit || storedBytes > MAX_BYTES || heapBytes > maxHeapBytes;
+        return size() >= limit || storedBytes > MAX_BYTES || heapBytes > maxHeapBytes;
     }
 
     boolean isEmpty() {
-        return changes.isEmpty();
+        return size() == 0;
     }
 
     int size() {
-        return changes.size();
+        return changes.size() + records.size();
     }
 
     int room() {
-        return Math.max(0, limit - changes.size());
+        return Math.max(0, limit - size());
     }
 
     long bytes() {
@@ -112,7 +141,9 @@ final class PageBuilder {
         return List.copyOf(changes);
     }
 
-    /** They get the milestone that the position has now. */
+    List<HistoryRecord> records() { return List.copyOf(records); }
+
+/** They get the milestone that the position has now. */
     List<String> cursors() {
         return positions.stream()
                 .map(at -> position.hasMilestone()
@@ -124,7 +155,7 @@ final class PageBuilder {
 
     /** Begins again, from the position. */
     void clear() {
-        changes.clear();
+        changes.clear(); records.clear();
         positions.clear();
         marked = position.build();
         storedBytes = 0;
@@ -132,8 +163,12 @@ final class PageBuilder {
     }
 
     private void add(HistoryRecord record) {
+if (keepsRecords) {
+  if (record.isOfItem() || record.foundItems()) { keep(record); }
+  return;
+}
         switch (record.kind()) {
-            case PUT -> addPut(record.name(), record.row());
+            case PUT -> addPut(record.name(), record.row(), record.wallMicros());
             case DELETE, ERASE -> addRemoval(Op.DELETE, record);
             case EXPIRE -> addRemoval(Op.EXPIRE, record);
             case DROP -> addDrop(record);
@@ -144,7 +179,7 @@ final class PageBuilder {
     private void addRemoval(Op op, HistoryRecord record) {
         if (feed.contains(record.row())) {
             ItemName name = record.name();
-            changes.add(new ItemChange(op, name.layer(), name.id(), record.version(), null));
+            changes.add(new ItemChange(op, name.layer(), name.id(), record.version(), null, instant(record.wallMicros())));
             storedBytes += record.length();
             heapBytes += Outbox.bytesOf(null) + record.length();
         }
@@ -158,7 +193,7 @@ final class PageBuilder {
             int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
             List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
             position.clearDrops().addAllDrops(recent).addDrops(drop);
-            changes.add(new ItemChange(Op.DROP, record.layer(), "", record.version(), null));
+            changes.add(new ItemChange(Op.DROP, record.layer(), "", record.version(), null, instant(record.wallMicros())));
         }
     }
 }

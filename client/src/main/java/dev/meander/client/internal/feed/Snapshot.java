@@ -151,7 +151,7 @@ final class Snapshot {
     }
 
     private void give(ItemName name, byte[] row) {
-        page.addPut(name, row);
+        page.addRow(name, row);
         if (page.itemized) {
             position.getSnapshotBuilder()
                     .setNext(Wire.of(name.groundKey(Geo.cell(Rows.lat(row, 0), Rows.lon(row, 0)))))

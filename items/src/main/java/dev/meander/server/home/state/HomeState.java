@@ -729,7 +729,7 @@ public final class HomeState implements RangeState {
         if (mend.getSetBack()) {
             mend.getCutsList().forEach(step -> take(step, changes));
             cuts.version2.setBack(mend.getMark());
-            fence.catchUp(mend.getRestoreOpen(), mend.getRestoreEnded());
+            fence.catchUp(mend.getRestoreOpen(), mend.getRestoreLayer(), mend.getRestoreEnded());
         }
         if (mend.getDoubtsKeys()) {
             keys.doubt(changes);
@@ -825,9 +825,7 @@ public final class HomeState implements RangeState {
     }
 
     @Override
-    public boolean isInRestore() {
-        return fence.isRaised();
-    }
+    public RestoreFence restoreFence() { return fence; }
 
     @Override
     public long items() {

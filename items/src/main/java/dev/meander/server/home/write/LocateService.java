@@ -176,7 +176,7 @@ public final class LocateService {
         Message.Builder answer(Key readUpTo) {
             HomeState state = (HomeState) home.state();
             if (isLed() && isClosed()) {
-                return Message.newBuilder().setFailure(RestoreFence.NO_READS);
+                return Message.newBuilder().setFailure(state.restoreFence().noReads());
             }
             if (!isLed() || !isAnswerable(state, readUpTo)) {
                 return Message.newBuilder().setFailure(replicas.notHere(key));
@@ -216,7 +216,7 @@ public final class LocateService {
         }
 
         void addIfKnown(HomeState state, ItemName other, LocateReply.Builder found) {
-            if (home.span().contains(other.homeKey()) && state.rows().knows(other) && !state.isInRestore()) {
+            if (home.span().contains(other.homeKey()) && state.rows().knows(other) && !state.restoreFence().closes(other.layer())) {
                 add(state, other, state.table().get(other), found);
             } else {
                 found.addUnanswered(other.toWire());
@@ -227,13 +227,14 @@ public final class LocateService {
             return home.span().contains(key) && leads(home, name) && home.replicated();
         }
 
-        /** A restore reads its own layer, and ends by counting all items together. */
-        boolean isClosed() {
-            return home.state().isInRestore()
-                    && (name != null
-                            ? !name.layer().equals(LayerNames.RESTORE)
-                            : countsLayers() || !request.getCountItems());
-        }
+/** A restore reads its own layer, and counts what it has loaded by asking for all items together. */
+boolean isClosed() {
+ RestoreFence fence = home.state().restoreFence();
+ if (!fence.isRaised()) { return false; }
+ if (name != null) { return fence.closes(name.layer()); }
+ if (fence.onlyLayer().isEmpty()) { return countsLayers() || !request.getCountItems(); }
+ return !request.getCountItems() && (countsLayers() ? fence.closes(request.getCountLayer()) : fence.closesAny(request.getOnlyLayersList()));
+}
 
         boolean isAnswerable(HomeState state, Key readUpTo) {
             if (name != null) {
@@ -295,7 +296,10 @@ public final class LocateService {
         } else if (request.getCountLayers()) {
             listLayers(state.counts(), request.getAfter(), reply);
         }
-        if (!request.getCountLayer().isEmpty()) {
+        for (int i = reply.getLayersCount() - 1; i >= 0 && state.isInRestore() && !request.getCountItems(); i--) {
+ if (state.restoreFence().closes(reply.getLayers(i).getLayer())) { reply.removeLayers(i); }
+}
+if (!request.getCountLayer().isEmpty()) {
             reply.setCount(state.counts().of(request.getCountLayer()));
         }
         reply.setItems(state.items())

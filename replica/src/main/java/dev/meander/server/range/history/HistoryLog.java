@@ -46,7 +46,10 @@ public final class HistoryLog implements RangeHistory.Log {
 
     private static final int MIN_BLOCK_BYTES = 1 << 10;
     private static final int BLOCKS_WHEN_FULL = 4096;
-    private static final int CACHED_BLOCKS = 16;
+    /** Only held records fill so many. Further blocks are larger, or the ids would run out. */
+private static final int MANY_BLOCKS = 2 * BLOCKS_WHEN_FULL;
+
+private static final int CACHED_BLOCKS = 16;
     private static final int BLOCKS_PER_RETENTION = 16;
     private static final int MAX_MEASURING_BYTES = 16 << 20;
 
@@ -56,6 +59,7 @@ public final class HistoryLog implements RangeHistory.Log {
     private final long retentionMillis;
     private final int blockBytes;
     private final Coverage coverage;
+private final Holds holds;
 
     /** In the order of the file. Only the last takes records, and only it may be empty. */
     private final NavigableSet<Block> blocks = new TreeSet<>(Comparator.comparingLong(block -> block.serial));
@@ -84,8 +88,9 @@ public final class HistoryLog implements RangeHistory.Log {
         this.maxBytes = services.settings().get(Setting.HISTORY_MB) << 20;
         this.retentionMillis = services.settings().get(Setting.HISTORY_RETENTION_MS);
         this.blockBytes = (int) Math.max(MIN_BLOCK_BYTES, maxBytes / BLOCKS_WHEN_FULL);
-        this.coverage =
-                new Coverage(Protos.parse(HistoryCoverage.parser(), saved.getOrDefault(COVERAGE_RECORD, new byte[0])));
+        HistoryCoverage covered = Protos.parse(HistoryCoverage.parser(), saved.getOrDefault(COVERAGE_RECORD, new byte[0]));
+this.coverage = new Coverage(covered);
+this.holds = new Holds(services.settings(), disk, covered.getReaderTimesList());
         saved.entrySet().stream()
                 .filter(record -> record.getKey() >= MAX_BLOCKS)
                 .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
@@ -108,7 +113,7 @@ public final class HistoryLog implements RangeHistory.Log {
         if (isTooFullFor(record)) {
             openBlock(end());
         }
-        blocks.getLast().add(record, blockBytes);
+        blocks.getLast().add(record, fullBytes());
         bytes += record.length();
         cachedBytes += record.length();
         unsavedBytes += record.length();
@@ -132,7 +137,15 @@ public final class HistoryLog implements RangeHistory.Log {
         onAppend = task;
     }
 
-    public Coverage coverage() {
+    @Override
+public boolean hasReaders() { return !holds.times().isEmpty(); }
+
+/** Takes the times of all named readers. They are saved, since a start may not hear them again before old blocks go. */
+public void holdFor(List<Long> readerTimes, Changes changes) {
+ if (holds.learn(readerTimes)) { saveCoverage(changes); }
+}
+
+public Coverage coverage() {
         return coverage;
     }
 
@@ -285,8 +298,7 @@ public final class HistoryLog implements RangeHistory.Log {
         long now = millis();
         if (blocks.getLast().length() == 0) {
             openedMillis = now;
-        } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION) {
-            openBlock(end());
+        } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION && !isStretched()) { openBlock(end());
         }
         while (cachedBytes > (long) CACHED_BLOCKS * blockBytes
                 && cached.size() > 1
@@ -297,15 +309,14 @@ public final class HistoryLog implements RangeHistory.Log {
             cached.remove().evict();
         }
         boolean diskHasRoom = disk.hasRoom() || disk.awaitsRoom();
-        if (diskHasRoom) {
-            thin(changes);
-        }
+        long held = holds.after(bytes, coverage.trimmed(HistoryRecord.ALL_LAYERS));
+if (diskHasRoom) { thin(held, changes); }
         int before = blocks.size();
         long room = diskHasRoom
                 ? Long.MAX_VALUE
                 : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
         for (Block old : blocks.stream()
-                .filter(block -> now - block.savedMillis > retentionMillis && isClosed(block))
+                .filter(block -> now - block.savedMillis > retentionMillis && block.maxTime() <= held && isClosed(block))
                 .toList()) {
             coverage.outdate(old.maxTime());
             delete(old, changes);
@@ -315,21 +326,20 @@ public final class HistoryLog implements RangeHistory.Log {
                     .takeWhile(oldest -> bytes > room || oldest.maxTime() <= coverage.trimmed(0))
                     .forEach(oldest -> delete(oldest, changes));
         }
-        boolean aged = coverage.age(now, retentionMillis);
+        boolean aged = coverage.age(now, retentionMillis, held);
         if (aged || blocks.size() < before) {
             saveCoverage(changes);
         }
     }
 
-    private void thin(Changes changes) {
+    private void thin(long held, Changes changes) {
         finishThinning(changes);
-        if (!measure() || thinning != null || bytes <= maxBytes) {
+        if (!measure() || thinning != null || bytes <= maxBytes || blocks.stream().noneMatch(block -> block.maxTime() <= held && isClosed(block))) {
             return;
         }
         Thinning next = new Thinning(this, blocks, maxBytes, bytes - maxBytes + (long) CACHED_BLOCKS * blockBytes);
         // Any other block would keep its segment from being freed. And a remnant must move on before its id is needed.
-        closedOldestFirst()
-                .filter(block -> !block.remnant
+        closedOldestFirst().takeWhile(block -> block.maxTime() <= held).filter(block -> !block.remnant
                         || (block.layers() & next.large) != 0
                         || blocks.getLast().serial - block.serial > MAX_BLOCKS / 2)
                 .takeWhile(_ -> next.wantsMore())
@@ -402,8 +412,11 @@ public final class HistoryLog implements RangeHistory.Log {
 
     private boolean isTooFullFor(HistoryRecord record) {
         int length = blocks.getLast().length();
-        return length > 0 && length + record.length() > blockBytes;
-    }
+        return length > 0 && length + record.length() > fullBytes(); }
+
+private int fullBytes() { return isStretched() ? (int) Math.max(blockBytes, holds.maxBytes / MANY_BLOCKS) : blockBytes; }
+
+private boolean isStretched() { return blocks.size() > MANY_BLOCKS && hasReaders(); }
 
     private boolean isClosed(Block block) {
         return block.isSaved() && !block.equals(blocks.getLast());
@@ -451,7 +464,7 @@ public final class HistoryLog implements RangeHistory.Log {
         changes.putRecord(
                 COVERAGE_RECORD,
                 coverage.save()
-                        .setExplicit(true)
+                        .setExplicit(true).addAllReaderTimes(holds.times())
                         .setOffset(blocks.getFirst().offset)
                         .build()
                         .toByteArray());

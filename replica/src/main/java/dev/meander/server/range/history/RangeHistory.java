@@ -23,6 +23,9 @@ public final class RangeHistory {
 
         /** Adds the new records to the checkpoint. */
         default void save(Changes changes) {}
+
+/** Whether some named reader needs all layers to stay recorded. */
+default boolean hasReaders() { return false; }
     }
 
     private Log log;
@@ -35,7 +38,8 @@ public final class RangeHistory {
     /** The least time of a record of the entry that is being applied. */
     private long entryTime;
 
-    private boolean thorough;
+    private long wallMicros;
+private boolean thorough;
     private boolean mending;
 
     public RangeHistory(HistoryState saved, Log log) {
@@ -141,7 +145,8 @@ public final class RangeHistory {
     /** Before each entry is applied. */
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
-        thorough = mark.getThorough();
+        wallMicros = mark.getWallUs();
+thorough = mark.getThorough();
         mending = mark.getMends();
         long next = (layers | mark.getStart()) & ~mark.getStop();
         long broken = mending ? layers | next : layers ^ next;
@@ -162,20 +167,20 @@ public final class RangeHistory {
     public void arrived(ItemName name, ChangeRecord step) {
         if (records(name)) {
             long origin = step.isFresh() ? HistoryRecord.NO_ORIGIN : step.hasOrigin() ? step.origin() : step.cell();
-            log.append(HistoryRecord.put(nextTime(), step.cell(), name, step.row(), origin));
+            log.append(HistoryRecord.put(nextTime(), step.cell(), name, step.row(), origin, wallMicros));
         }
     }
 
     /** The step has taken this row from the cell, or replaced it there. */
     public void removed(ItemName name, ChangeRecord step, long cell, byte[] row) {
         if (records(name)) {
-            log.append(HistoryRecord.removal(nextTime(), cell, name, row, step));
+            log.append(HistoryRecord.removal(nextTime(), cell, name, row, step, wallMicros));
         }
     }
 
     /** A drop takes this row, of a layer that it {@link #records}. All replicas must take them in one order. */
     public void erased(ItemName name, long cut, long cell, byte[] row) {
-        log.append(HistoryRecord.erasure(nextTime(), cell, name, row, cut));
+        log.append(HistoryRecord.erasure(nextTime(), cell, name, row, cut, wallMicros));
     }
 
     /**
@@ -190,7 +195,7 @@ public final class RangeHistory {
             log.append(
                     step.getRun() == 0
                             ? HistoryRecord.breakOf(nextTime(), span, bit)
-                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion(), foundItems));
+                            : HistoryRecord.drop(nextTime(), span, layer, step.getVersion(), foundItems, wallMicros));
         }
     }
 

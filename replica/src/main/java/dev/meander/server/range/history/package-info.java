@@ -27,6 +27,6 @@
  * <p><b>Where it is.</b> A server appends the records of all its replicas to one file, with its checkpoints
  * ({@code HistoryLog}). Splits, merges and snapshots copy none of it. Instead a server knows for which keys and
  * times its file is whole, and who had the keys before it did ({@code Coverage}). It fetches the rest afterwards.
- * When the file is full, only the large layers lose their oldest records ({@code Thinning}).
+ * When the file is full, only the large layers lose their oldest records ({@code Thinning}). Those that a named reader still needs stay longer ({@code Holds}).
  */
 package dev.meander.server.range.history;

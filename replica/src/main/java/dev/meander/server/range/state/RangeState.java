@@ -121,9 +121,9 @@ public interface RangeState {
     }
 
     /** Whether a restore has closed the range: see {@link RestoreFence}. */
-    default boolean isInRestore() {
-        return false;
-    }
+    default boolean isInRestore() { return restoreFence().isRaised(); }
+
+default RestoreFence restoreFence() { return new RestoreFence(RangeMeta.getDefaultInstance()); }
 
     long items();
 

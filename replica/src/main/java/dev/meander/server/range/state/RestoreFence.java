@@ -1,5 +1,6 @@
 package dev.meander.server.range.state;
 
+import java.util.List;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -15,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  * in every range before it loads an item. The range then answers no read that could pass part of the items for all, and
  * a home takes no other client's write or drop. A drop of {@link LayerNames#RESTORE} <em>ends</em> it, and the range never again
  * takes a request of that number, however late it comes.
+ *
+ * <p>The restore of one layer closes only that layer. A search of all layers then leaves it out, since it was empty before. A cluster has one
+ * restore at a time.
  */
 public final class RestoreFence {
     private static final String UNTIL = " until `meander restore` is complete. To give the restore up, drop the layer ";
 
-    public static final Failure NO_READS = Wire.failure(
+    private static final Failure NO_READS = Wire.failure(
             Failure.Code.READ_FAILED, "in_restore", "the cluster answers no reads" + UNTIL + LayerNames.RESTORE);
     private static final Failure CLOSED = Wire.failure(
             Failure.Code.UNAVAILABLE, "in_restore", "the cluster takes no writes" + UNTIL + LayerNames.RESTORE);
@@ -31,18 +35,21 @@ public final class RestoreFence {
     /** The number of the restore that has begun and not ended, or 0. */
     private long open;
 
+/** The one layer that it is of, or empty. */
+private String layer;
+
     /** Restores up to this number have ended. */
     private long ended;
 
     public RestoreFence(RangeMeta meta) {
-        open = meta.getRestoreOpen();
+        open = meta.getRestoreOpen(); layer = meta.getRestoreLayer();
         ended = meta.getRestoreEnded();
     }
 
     /** A restore that has begun or ended in either of two neighbours has done so in the range that they become. */
     static RangeMeta.Builder merged(RangeMeta left, RangeMeta right) {
         RestoreFence both = new RestoreFence(left);
-        both.catchUp(right.getRestoreOpen(), right.getRestoreEnded());
+        both.catchUp(right.getRestoreOpen(), right.getRestoreLayer(), right.getRestoreEnded());
         return both.describe(RangeMeta.newBuilder());
     }
 
@@ -58,7 +65,7 @@ public final class RestoreFence {
 
     /** Why this home must begin no drop of the layer, or null. It would delete items that the restore has counted as loaded. */
     public static @Nullable Failure whyNoDrop(String layer, RangeState home) {
-        return home.isInRestore() && !layer.equals(LayerNames.RESTORE) ? CLOSED : null;
+        return home.restoreFence().closes(layer) ? home.restoreFence().noWrites() : null;
     }
 
     /** Why no restore can have this number, or null. No drop could end one that is ahead of the clock. */
@@ -72,26 +79,43 @@ public final class RestoreFence {
         return open != 0;
     }
 
-    /** Null unless the restore that it begins has ended. */
+    /** Empty unless the restore of one layer is under way. */
+public String onlyLayer() { return layer; }
+
+public boolean closes(String other) { return open != 0 && (layer.isEmpty() ? !other.equals(LayerNames.RESTORE) : layer.equals(other)); }
+
+/** No layers means all. */
+public boolean closesAny(List<String> layers) { return open != 0 && (layer.isEmpty() || layers.isEmpty() || layers.contains(layer)); }
+
+public Failure noReads() { return layer.isEmpty() ? NO_READS : forLayer(NO_READS, "answers no reads"); }
+
+private Failure noWrites() { return layer.isEmpty() ? CLOSED : forLayer(CLOSED, "takes no writes"); }
+
+private Failure forLayer(Failure failure, String what) {
+ return failure.toBuilder().setMessage("the layer " + layer + " " + what + UNTIL + LayerNames.RESTORE).build();
+}
+
+/** Null unless the restore that it begins has ended. */
     public @Nullable Failure take(RestoreStep step) {
         endUpTo(step.getEnded());
-        return step.getBegun() == 0 ? null : begin(step.getBegun());
+        return step.getBegun() == 0 ? null : begin(step.getBegun(), step.getLayer());
     }
 
-    private @Nullable Failure begin(long number) {
+    private @Nullable Failure begin(long number, String onlyLayer) {
         if (number <= ended) {
             return ENDED;
         }
-        open = Math.max(open, number);
-        return null;
+        // A restore's writes do not say what it is of.
+if (number > open || (number == open && !onlyLayer.isEmpty())) { open = number; layer = onlyLayer; }
+return null;
     }
 
     /** For each client's write that is logged. Null if it may go on. */
     public @Nullable Failure admit(ItemName name, long restore) {
         if (restore != 0) {
-            return begin(restore);
+            return begin(restore, "");
         }
-        return open == 0 || name.layer().equals(LayerNames.RESTORE) ? null : CLOSED;
+        return open != 0 && closes(name.layer()) ? noWrites() : null;
     }
 
     /** For a cut of version 2, which is never late. */
@@ -102,16 +126,15 @@ public final class RestoreFence {
     /** Ends those that began by this version. Another may have begun since. */
     public void endUpTo(long version) {
         ended = Math.max(ended, version);
-        open = open > ended ? open : 0;
+        open = open > ended ? open : 0; layer = open == 0 ? "" : layer;
     }
 
     /** Takes up what other ranges know. */
-    public void catchUp(long openElsewhere, long endedElsewhere) {
-        open = Math.max(open, openElsewhere);
+    public void catchUp(long openElsewhere, String itsLayer, long endedElsewhere) { var _ = begin(openElsewhere, itsLayer);
         endUpTo(endedElsewhere);
     }
 
     public RangeMeta.Builder describe(RangeMeta.Builder meta) {
-        return meta.setRestoreOpen(open).setRestoreEnded(ended);
+        return meta.setRestoreOpen(open).setRestoreLayer(layer).setRestoreEnded(ended);
     }
 }

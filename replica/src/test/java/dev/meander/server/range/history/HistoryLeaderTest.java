@@ -150,6 +150,9 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     }
 
     @Override
+public boolean hasReaders() { return false; }
+
+@Override
     public long absorbedLayers() {
         return 0;
     }

@@ -1,0 +1,179 @@
+package dev.meander.transfer.archive;
+
+import dev.meander.client.AsyncClient;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.time.Instant;
+import dev.meander.transfer.stream.PatientCalls;
+import com.google.common.collect.RangeSet;
+import dev.meander.client.RecordPage;
+import dev.meander.transfer.stream.StreamReader;
+import dev.meander.client.Feed;
+import dev.meander.transfer.stream.Batch;
+
+/** Keeps one share of an archive up to date: appends the stream, reads a new base when one is due, and prunes. For one loop. */
+public final class Archiver implements StreamReader.Sink {
+    /** What the loss of the cluster may cost, beyond the time of one call. */
+    private static final Duration PERIOD = Duration.ofMillis(200);
+
+    /**
+     * A restore of the servers' disks may undo the change for which a base has left an item out, and no cursor would tell. The causal
+     * clock then leaps by at least twice this.
+     */
+    private static final long LEAP_NANOS = Duration.ofHours(6).toNanos();
+
+    /** A wall clock may be set back by so much, and the times stay within what a restore promises. */
+private static final long CLOCK_STEP_MILLIS = 500;
+
+/**
+     * @param baseEvery from the end of one base to the start of the next
+     * @param keep how far back times can be restored, at least
+     */
+    public record Schedule(Duration baseEvery, Duration keep) {}
+
+    private final PatientCalls calls;
+    private final AsyncClient client;
+    private final Shelf shelf;
+    private final Schedule schedule;
+    private final Feed feed;
+    private Catalog catalog;
+    private boolean baseWanted;
+
+/** As of the last batch. */
+private long clusterMillis;
+
+    /** Whether a call for a base is under way. */
+    private boolean reading;
+
+    /** Rises when a base is given up, so that its calls are ignored. */
+    private int basesGivenUp;
+
+    public Archiver(PatientCalls calls, AsyncClient client, Shelf shelf, Schedule schedule) {
+        this.calls = calls;
+        this.client = client;
+        this.shelf = shelf;
+        this.schedule = schedule;
+        this.catalog = shelf.catalog();
+        this.feed = Feed.ofAllLayers().slice(catalog.share().number() - 1, catalog.share().of()).limit(Feed.MAX_LIMIT);
+    }
+
+    /** From any thread. It runs until its calls have {@linkplain PatientCalls#ended ended}. */
+    public void start(boolean withNewBase) {
+        calls.begin(() -> {
+            baseWanted = withNewBase;
+            if (withNewBase) {
+                commit(catalog.withUnfinished(null));
+            }
+            new StreamReader(calls, client, catalog.reader(), feed, PERIOD, this).read(catalog.head().cursor());
+        });
+    }
+
+    @Override
+    public void take(Batch batch) {
+        RecordPage page = batch.page();
+        if (catalog.cluster() != 0 && catalog.cluster() != page.cluster()) {
+            throw new IllegalArgumentException("the archive is of another cluster. Name a new or empty folder");
+        }
+        if (catalog.unfinished() != null && page.time() - catalog.head().time() > LEAP_NANOS) {
+            giveUpBase("all servers have been restarted");
+        }
+        if (batch.receivedMillis() < completeUntilMillis() - CLOCK_STEP_MILLIS) {
+ calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(completeUntilMillis()) + ". No later time can be restored until a new base is whole.");
+ basesGivenUp++;
+ commit(catalog.rewound(batch.receivedMillis()));
+}
+Frame frame = new Frame(batch.receivedMillis(), batch.completeUntilMillis(), page.clusterMillis(), page.records());
+        shelf.append(Catalog.CHANGES, catalog.head().bytes(), frame);
+        Catalog next = catalog.extended(frame, page);
+        Base base = next.unfinished();
+        boolean passes = base != null && base.cursor() == null && base.endTime() <= page.time();
+        if (base != null && passes) {
+            // After every time that could be restored so far, so that a restore which resumes finds the same base.
+            next = next.withUnfinished(base.passed(next.head().bytes(), Math.max(batch.receivedMillis(), catalog.head().untilMillis() + 1), page.clusterMillis()));
+        }
+        clusterMillis = page.clusterMillis();
+commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
+        if (base != null && passes) {
+            calls.note("Base " + base.number() + " is whole, with " + base.items() + " items.");
+        }
+        advanceBase();
+    }
+
+    @Override
+    public void gap(String cause) {
+        long until = catalog.head().untilMillis();
+        calls.note("The changes have a gap" + (until == 0 ? "" : " after " + Instant.ofEpochMilli(until)) + ", as " + cause + ". No later time can be restored until a new base is whole.");
+        basesGivenUp++;
+        commit(catalog.broken());
+    }
+
+    @Override
+    public long needsAfter() {
+        Base base = catalog.unfinished();
+        return Math.min(catalog.head().time(), base == null || base.cursor() == null ? Long.MAX_VALUE : base.startTime());
+    }
+
+    @Override
+    public long completeUntilMillis() {
+        RangeSet<Long> times = catalog.times();
+        return times.isEmpty() ? 0 : times.span().upperEndpoint();
+    }
+
+    private void advanceBase() {
+        Base base = catalog.unfinished();
+        if (reading || catalog.head().cursor() == null) {
+            return;
+        }
+        if (base == null && isBaseDue()) {
+            long changesFrom = catalog.head().bytes();
+            ask(feed.beforeSnapshot(), opening -> {
+                baseWanted = false;
+                commit(catalog.withNewBase(opening, changesFrom));
+                calls.note("Reading base " + catalog.basesBegun() + ".");
+            });
+        } else if (base != null && base.cursor() != null) {
+            ask(feed.after(base.cursor()), page -> extend(base, page));
+        }
+    }
+
+    private boolean isBaseDue() {
+        Base last = catalog.current();
+        return baseWanted || last == null || clusterMillis - last.fromClusterMillis() >= schedule.baseEvery.toMillis();
+    }
+
+    private void extend(Base base, RecordPage page) {
+        // Its last page goes on with changes, which the stream has too.
+        Frame rows = new Frame(0, 0, page.clusterMillis(), page.records().stream().filter(record -> record.time() == 0).toList());
+        shelf.append(base.series(), base.bytes(), rows);
+        commit(catalog.withUnfinished(base.extended(rows, page)));
+    }
+
+    private void ask(Feed question, Consumer<RecordPage> then) {
+        int givenUp = basesGivenUp;
+        reading = true;
+        calls.call(
+                () -> client.records(question),
+                page -> answered(givenUp, () -> then.accept(page)),
+                expired -> answered(givenUp, () -> giveUpBase("its cursor has expired")));
+    }
+
+    private void answered(int givenUp, Runnable step) {
+        reading = false;
+        if (givenUp == basesGivenUp) {
+            step.run();
+        }
+        advanceBase();
+    }
+
+    private void giveUpBase(String cause) {
+        calls.note("The base begins again, as " + cause + ".");
+        basesGivenUp++;
+        baseWanted = true;
+        commit(catalog.withUnfinished(null));
+    }
+
+    private void commit(Catalog next) {
+        shelf.commit(next);
+        catalog = next;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.meander.transfer.archive;
+
+import java.util.ArrayList;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.LayerNames;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import com.google.common.collect.RangeSet;
+import dev.meander.client.RecordPage;
+import java.util.stream.Stream;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.Range;
+import dev.meander.transfer.backup.Share;
+
+/**
+ * All that one share of an archive knows of itself.
+ *
+ * @param id drawn at random, and part of each frame's checksum
+ * @param cluster 0 until it has read from one
+ * @param head how far the changes go
+ * @param bases oldest first. Only the last may not serve yet.
+ * @param basesBegun numbers them
+ * @param drops the latest, oldest first, which tell an operator the time to go back to
+ */
+public record Catalog(int format, String id, Share share, long cluster, Head head, List<Base> bases, long basesBegun, List<Drop> drops) {
+    public static final String CHANGES = "changes";
+
+    static final int FORMAT = 1;
+
+    private static final int MAX_DROPS = 32;
+
+    /**
+     * @param cursor null before a chain has begun
+     * @param time the causal time of the last cursor
+     * @param untilMillis the chain has every change that was acknowledged before this
+     */
+    public record Head(@Nullable String cursor, long time, long bytes, long untilMillis) {}
+
+    public record Drop(String layer, long cut, long wallMillis) {}
+
+    public static Catalog empty(String id, Share share) {
+        return new Catalog(FORMAT, id, share, 0, new Head(null, 0, 0, 0), List.of(), 0, List.of());
+    }
+
+    /** The name under which the cluster knows it. */
+    public String reader() {
+        return "archive-" + id.substring(0, 8) + (share.of() == 1 ? "" : "-" + share.number() + "-of-" + share.of());
+    }
+
+    /** The wall times that can be restored, in milliseconds. */
+    public RangeSet<Long> times() {
+        RangeSet<Long> times = TreeRangeSet.create();
+        bases.forEach(base -> timesOf(base).ifPresent(times::add));
+        return times;
+    }
+
+    /** The latest base that serves this time. */
+    Optional<Base> baseFor(long millis) {
+        return bases.reversed().stream().filter(base -> timesOf(base).filter(times -> times.contains(millis)).isPresent()).findFirst();
+    }
+
+    private Optional<Range<Long>> timesOf(Base base) {
+        long until = base.untilMillis() == 0 ? head.untilMillis : base.untilMillis();
+        return base.serves() && base.fromMillis() <= until ? Optional.of(Range.closed(base.fromMillis(), until)) : Optional.empty();
+    }
+
+    /** The base that does not serve yet, if any. */
+    @Nullable Base unfinished() {
+        return bases.isEmpty() || bases.getLast().serves() ? null : bases.getLast();
+    }
+
+    /** The latest base that the present chain leads on from, if any. */
+    @Nullable Base current() {
+        return bases.reversed().stream().filter(base -> base.serves() && base.untilMillis() == 0).findFirst().orElse(null);
+    }
+
+    /** No base needs the changes before this place. */
+    long changesFrom() {
+        return bases.isEmpty() ? 0 : bases.getFirst().changesFrom();
+    }
+
+    Catalog extended(Frame changes, RecordPage page) {
+        List<Drop> latest = new ArrayList<>(drops);
+        for (HistoryRecord record : changes.records()) {
+            if (record.kind() == HistoryRecord.Kind.DROP
+                    && !record.layer().equals(LayerNames.RESTORE)
+                    && latest.stream().noneMatch(drop -> drop.cut == record.version() && drop.layer.equals(record.layer()))) {
+                latest.add(new Drop(record.layer(), record.version(), record.wallMicros() / 1000));
+            }
+        }
+        Head next = new Head(page.cursor(), page.time(), head.bytes + changes.bytes(), Math.max(head.untilMillis, changes.completeUntilMillis()));
+        return new Catalog(format, id, share, page.cluster(), next, bases, basesBegun, List.copyOf(latest.subList(Math.max(0, latest.size() - MAX_DROPS), latest.size())));
+    }
+
+/** The chain of changes ends here. */
+Catalog broken() { return restarted(null, bases.stream().filter(base -> timesOf(base).isPresent()).map(base -> base.untilMillis() == 0 ? base.ended(head.untilMillis) : base)); }
+
+/** The wall clock has gone back to this. Later times will come again, and only a new base may serve them. */
+Catalog rewound(long millis) { return restarted(head.cursor, broken().bases.stream().filter(base -> base.fromMillis() <= millis).map(base -> base.ended(Math.min(millis, base.untilMillis())))); }
+
+private Catalog restarted(@Nullable String cursor, Stream<Base> ended) {
+ return new Catalog(format, id, share, cluster, new Head(cursor, head.time, head.bytes, 0), ended.toList(), basesBegun, drops);
+}
+
+    Catalog withNewBase(RecordPage opening, long changesFrom) {
+        List<Base> all = new ArrayList<>(bases);
+        all.add(Base.begun(basesBegun + 1, opening, changesFrom));
+        return new Catalog(format, id, share, cluster, head, all, basesBegun + 1, drops);
+    }
+
+    /** In the place of the one that is unfinished. Null gives that up. */
+    Catalog withUnfinished(@Nullable Base base) {
+        return withBases(Stream.concat(bases.stream().filter(Base::serves), Stream.ofNullable(base)).toList());
+    }
+
+    /** Without the bases that no moment from this cluster time on needs. The last that serves always stays. */
+    Catalog pruned(long clusterMillis) {
+        int first = 0;
+        while (first + 1 < bases.size() && timesOf(bases.get(first + 1)).isPresent() && bases.get(first + 1).fromClusterMillis() <= clusterMillis) {
+            first++;
+        }
+        return withBases(List.copyOf(bases.subList(first, bases.size())));
+    }
+
+    private Catalog withBases(List<Base> others) {
+        return new Catalog(format, id, share, cluster, head, others, basesBegun, drops);
+    }
+}

@@ -1,0 +1,62 @@
+package dev.meander.transfer.backup;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.Optional;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.transfer.Sample;
+import dev.meander.transfer.Row;
+import dev.meander.client.Item;
+import dev.meander.client.Write;
+import com.google.common.collect.Comparators;
+
+/** What a restore loads: items in parts, each of which has the names that hash into one slice. */
+public interface Source {
+    /** The same wherever and whenever it has the same items in the same parts, and for no other. */
+    String id();
+
+    /** The time whose state it is, if it is of one. */
+    default Optional<Instant> time() {
+        return Optional.empty();
+    }
+
+    int parts();
+
+    
+
+    /** How many of its items never expire, if it knows that without reading them. Otherwise 0. */
+    default long lasting() {
+        return 0;
+    }
+
+    /**
+     * Before any part is read. Only the wanted ones will be.
+     *
+     * @throws IllegalArgumentException if it is damaged
+     */
+    default void prepare(IntPredicate wanted) throws IOException {}
+
+    /** From any thread. */
+    void read(int part, Consumer<Row> sink) throws IOException;
+
+    /** Names are hashed into parts, so the first is a uniform sample. Every machine draws the same. */
+    default Sample sample() throws IOException {
+        List<Sample.Entry> entries = new ArrayList<>();
+        read(0, row -> entries.add(Sample.Entry.of(row)));
+        return new Sample(entries, (long) entries.size() * parts());
+    }
+
+    /** The row that puts the item into this layer. */
+    static Row row(long line, String layer, Item item) {
+        // The server that read an item may have had an earlier time than the one that wrote it.
+        Duration ttl = item.timeLeft() == null ? null : Comparators.min(item.timeLeft(), RequestLimits.MAX_TTL);
+        Write write = Write.put(layer, item.id(), item.lat(), item.lon(), item.value());
+        write = item.fields().isEmpty() ? write : write.fields(item.fields());
+        return new Row(line, layer, item.id(), item.lat(), item.lon(), item.value(), item.fields(), ttl, ttl == null ? write : write.ttl(ttl));
+    }
+}

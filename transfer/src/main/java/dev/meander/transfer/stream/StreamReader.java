@@ -1,0 +1,126 @@
+package dev.meander.transfer.stream;
+
+import java.util.ArrayDeque;
+import dev.meander.client.AsyncClient;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import dev.meander.client.RecordPage;
+import dev.meander.client.Feed;
+
+/**
+ * Follows one chain of cursors, hands each page to a sink, and tells the cluster what the sink no longer needs.
+ *
+ * <p>It also finds up to which wall time the stream is complete. Causal time cannot say that, since it may leap or stand still. But each
+ * call learns the causal time of the newest change that was acknowledged before it began. Once the cursor has passed that, the stream is
+ * complete until the call's start.
+ */
+public final class StreamReader {
+    /** Each is an entry in the control range's log. */
+    private static final long HOLD_NANOS = 1_000_000_000L;
+
+    private static final int MAX_MARKS = 64;
+
+    /** Where a stream goes. Called on the loop. */
+    public interface Sink {
+        /** Returns once the batch and its cursor would outlast a crash. */
+        void take(Batch batch);
+
+        /** The chain has ended, and the next batch is the start of another, from the present. */
+        void gap(String cause);
+
+        /** The causal time after which it needs the servers' records, or 0 if it has had no batch. */
+        long needsAfter();
+
+        /** For the status. */
+        long completeUntilMillis();
+    }
+
+    private record Mark(long newest, long wallMillis) {}
+
+    private final PatientCalls calls;
+    private final AsyncClient client;
+    private final String name;
+    private final Feed feed;
+    private final long periodNanos;
+    private final Sink sink;
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private long completeUntilMillis;
+    private long lastMillis;
+private boolean holding;
+
+    /**
+     * @param feed says where a chain starts
+     * @param period from one call to the next, unless there is a backlog
+     */
+    public StreamReader(PatientCalls calls, AsyncClient client, String name, Feed feed, Duration period, Sink sink) {
+        this.calls = calls;
+        this.client = client;
+        this.name = name;
+        this.feed = feed.limit(Feed.MAX_LIMIT);
+        this.periodNanos = period.toNanos();
+        this.sink = sink;
+    }
+
+    /** On the loop. Without a cursor, it starts a chain. */
+    public void read(@Nullable String cursor) {
+        long beganNanos = calls.loop.nanos();
+        long[] beganMillis = new long[1];
+        calls.call(
+                () -> {
+                    beganMillis[0] = wallMillis();
+                    return client.records(cursor == null ? feed : feed.after(cursor));
+                },
+                page -> received(page, beganMillis[0], beganNanos),
+                expired -> {
+                    marks.clear();
+                    completeUntilMillis = 0;
+                    sink.gap(String.valueOf(expired.getMessage()).replace("; start again from a snapshot", ""));
+                    read(null);
+                });
+    }
+
+    private void received(RecordPage page, long beganMillis, long beganNanos) {
+        long now = wallMillis();
+if (now < lastMillis) {
+ // The clock has gone back, and its earlier readings would pass for later times.
+ marks.clear();
+ completeUntilMillis = 0;
+}
+lastMillis = now;
+boolean dated = page.newest() != 0 && beganMillis <= now;
+if (dated && marks.size() < MAX_MARKS) {
+            marks.add(new Mark(page.newest(), beganMillis));
+        }
+        while (!marks.isEmpty() && marks.element().newest <= page.time()) {
+            completeUntilMillis = marks.remove().wallMillis;
+        }
+        boolean caughtUp = dated && page.newest() <= page.time();
+        if (caughtUp) {
+            marks.clear();
+            completeUntilMillis = beganMillis;
+        }
+        Batch batch = new Batch(page, now, completeUntilMillis);
+        long pause = caughtUp ? beganNanos + periodNanos - calls.loop.nanos() : 0;
+        // The servers gather the next page while the sink saves this one.
+        if (pause > 0) {
+            calls.after(pause, () -> read(page.cursor()));
+        } else {
+            read(page.cursor());
+        }
+        sink.take(batch);
+        if (!holding) {
+            holding = true;
+            hold();
+        }
+    }
+
+    private void hold() {
+        calls.call(
+                () -> client.holdRecords(name, sink.needsAfter(), sink.completeUntilMillis()),
+                _ -> calls.after(HOLD_NANOS, this::hold));
+    }
+
+    private long wallMillis() {
+        return calls.loop.wallMicros() / 1000;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.meander.transfer.archive;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import dev.meander.protocol.HistoryRecord;
+import java.io.IOException;
+import java.time.Instant;
+import dev.meander.protocol.ItemName;
+import java.util.List;
+import java.nio.file.Path;
+import dev.meander.client.RecordPage;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.util.Objects.requireNonNull;
+import dev.meander.protocol.Rows;
+import static java.nio.file.StandardOpenOption.APPEND;
+import dev.meander.transfer.backup.Share;
+
+/** An archive with a base of one item, and three files of changes with one put each. */
+class ArchiveFilesTest {
+    private static final Instant LAST = Instant.ofEpochMilli(3000);
+
+    @TempDir
+    Path dir;
+
+    @TempDir
+    Path scratch;
+
+    @BeforeEach
+    void write() throws IOException {
+        write(dir);
+    }
+
+    private static void write(Path into) throws IOException {
+        try (ShareFolder folder = Archive.write(into, Share.WHOLE)) {
+            Catalog catalog = folder.catalog().withNewBase(page(1), 0);
+            Base base = requireNonNull(catalog.unfinished());
+            folder.append(base.series(), 0, frame(0));
+            folder.commit(catalog.withUnfinished(base.extended(frame(0), page(1)).passed(frame(1).bytes(), 1000, 1000)));
+        }
+        for (int second = 1; second <= 3; second++) {
+            append(into, second, true);
+        }
+    }
+
+    @Test
+    void everyChangedByteIsFoundAndItsFileNamed() throws IOException {
+        for (Path file : files(dir)) {
+            byte[] good = Files.readAllBytes(file);
+            for (int at = 0; at < good.length; at++) {
+                byte[] bad = good.clone();
+                bad[at] ^= 0x10;
+                Files.write(file, bad);
+                assertThatThrownBy(() -> ids(LAST)).hasMessageContaining(file.toString());
+            }
+            Files.write(file, good);
+        }
+        assertThat(new Archive(dir).check()).isEmpty();
+    }
+
+    @Test
+    void aFileThatIsCutMissingOrOfAnotherArchiveIsNamed(@TempDir Path other) throws IOException {
+        write(other);
+        for (Path file : files(dir.resolve(Catalog.CHANGES))) {
+            byte[] good = Files.readAllBytes(file);
+            for (byte[] bad : List.of(new byte[0], Arrays.copyOf(good, good.length - 1), Files.readAllBytes(other.resolve(dir.relativize(file))))) {
+                Files.write(file, bad);
+                assertThat(new Archive(dir).check()).singleElement().asString().contains(file.toString());
+            }
+            Files.delete(file);
+            assertThatThrownBy(() -> ids(LAST)).hasMessageContaining(dir.resolve(Catalog.CHANGES).toString());
+            Files.write(file, good);
+        }
+    }
+
+    @Test
+    void damageCostsOnlyTheTimesThatNeedItsFile() throws IOException {
+        Files.delete(files(dir.resolve(Catalog.CHANGES)).getLast());
+
+        assertThat(ids(Instant.ofEpochMilli(2000))).containsExactlyInAnyOrder("0", "1", "2");
+        try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
+            assertThat(folder.cutShort()).hasSize(1);
+        }
+    }
+
+    @Test
+    void whatACrashLeavesAfterTheLastCommitIsUndone() throws IOException {
+        Files.write(files(dir.resolve(Catalog.CHANGES)).getLast(), new byte[99], APPEND);
+        Files.write(Files.createDirectory(dir.resolve("base-2")).resolve("0".repeat(18)), new byte[9]);
+        assertThat(ids(LAST)).hasSize(4);
+        append(dir, 4, false);
+        append(dir, 5, true);
+
+        assertThat(ids(Instant.ofEpochMilli(5000))).containsExactlyInAnyOrder("0", "1", "2", "3", "5");
+        assertThat(dir.resolve("base-2")).doesNotExist();
+    }
+
+    @Test
+    void anItemThatChangedWhileTheBaseWasReadIsThereThoughItsServersClockIsAhead() throws IOException {
+        assertThat(ids(Instant.ofEpochMilli(1000))).containsExactlyInAnyOrder("0", "1");
+    }
+
+    private List<String> ids(Instant time) throws IOException {
+        List<String> ids = new ArrayList<>();
+        try (Moment moment = new Archive(dir).at(time, null, scratch)) {
+            moment.prepare(_ -> true);
+            for (int part = 0; part < moment.parts(); part++) {
+                moment.read(part, row -> ids.add(row.id()));
+            }
+        }
+        return ids;
+    }
+
+    private static void append(Path into, int second, boolean commits) throws IOException {
+        try (ShareFolder folder = Archive.write(into, Share.WHOLE)) {
+            folder.append(Catalog.CHANGES, folder.catalog().head().bytes(), frame(second));
+            if (commits) {
+                folder.commit(folder.catalog().extended(frame(second), page(second)));
+            }
+        }
+    }
+
+    /** Its server's clock is half a second ahead. */
+    private static Frame frame(int second) {
+        ItemName name = ItemName.of("bikes".getBytes(UTF_8), Integer.toString(second).getBytes(UTF_8));
+        byte[] row = Rows.of(name, 1, 2, 1 + second, ByteString.EMPTY, ByteString.EMPTY);
+        long millis = 1000L * second;
+        return new Frame(millis, millis, millis, List.of(HistoryRecord.put(second, 0, name, row, HistoryRecord.NO_ORIGIN, 1000 * (millis + 500))));
+    }
+
+    private static RecordPage page(int second) {
+        return new RecordPage(List.of(), "cursor", 7, second, second, 1000L * second);
+    }
+
+    private static List<Path> files(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> Files.isRegularFile(file) && !file.endsWith("archive.lock")).sorted().toList();
+        }
+    }
+}
