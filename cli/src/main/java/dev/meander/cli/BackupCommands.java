@@ -140,6 +140,9 @@ private @Nullable String layer;
 @Option(names = "--into", paramLabel = "LAYER", description = "The empty layer that gets its items. Default: the one of the same name.")
 private @Nullable String into;
 
+@Option(names = "--only-missing", description = "With --layer: into a layer that is in use, and stays open. Items that it has are left as they are.")
+private boolean onlyMissing;
+
 @Option(names = "--scratch", paramLabel = "DIR", description = "Where the records of an archive are sorted. Default: Java's temporary folder.")
 private Path scratch = ExportCommand.SCRATCH;
 
@@ -149,7 +152,7 @@ private Path scratch = ExportCommand.SCRATCH;
 
 @Override
 void run(Share own) throws IOException {
- if (into != null && layer == null) { throw new IllegalArgumentException("--into needs --layer, the layer to take the items from"); }
+ if ((into != null || onlyMissing) && layer == null) { throw new IllegalArgumentException((onlyMissing ? "--only-missing" : "--into") + " needs --layer, the layer to take the items from"); }
  if (!dryRun) {
    // Checking may take minutes, so a cluster that is misnamed or down fails first.
    try (MeanderClient client = connect()) { client.async().ready().join(); }
@@ -188,7 +191,7 @@ private void use(Source all, Share own) throws IOException {
  Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
  Map<String, Object> figures = new HashMap<>();
  source.time().ifPresent(time -> figures.put("as_of", time.toString()));
- report(dryRun ? count(source, figures) : load(source, own, figures), figures);
+ report(dryRun ? count(source, figures) : onlyMissing ? addMissing(source, own, figures) : load(source, own, figures), figures);
 }
 
 private static String count(Source source, Map<String, Object> figures) throws IOException {
@@ -197,6 +200,14 @@ private static String count(Source source, Map<String, Object> figures) throws I
  for (int part = 0; part < source.parts(); part++) { source.read(part, _ -> items.increment()); }
  figures.put("items", items.sum());
  return "Items that would be restored: " + Terminal.number(items.sum()) + ".";
+}
+
+private String addMissing(Source source, Share own, Map<String, Object> figures) throws IOException {
+ Progress progress = progress();
+ long present;
+ try (progress) { present = new Restore(source, own, this::connect, tally, terminal()::say).addMissing(threads); }
+ figures.putAll(Map.of("copied", tally.items(), "present", present, "seconds", progress.seconds()));
+ return "Added " + progress.summary(tally.items()) + ". The layer already had " + Terminal.number(present) + " of those to restore.";
 }
 
 private String load(Source source, Share own, Map<String, Object> figures) throws IOException {

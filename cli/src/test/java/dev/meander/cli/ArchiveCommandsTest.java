@@ -122,6 +122,15 @@ class ArchiveCommandsTest {
     }
 
     @Test
+void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
+ to.put("bikes", "id8", 1, 2, "later".getBytes(UTF_8));
+
+ assertThat(restoreBikesInto("bikes", "--only-missing", "--json").ok().json().get("present").asInt()).isOne();
+ assertThat(to.count("bikes")).isEqualTo(BIKES);
+ assertThat(to.get("bikes", "id8").orElseThrow().text()).isEqualTo("later");
+}
+
+@Test
     void aLayerOfAPlainBackupGoesIntoALiveCluster() {
         Path backup = dir.resolve("backup");
         on(source.dir(), "backup", backup).ok();

@@ -77,8 +77,9 @@ private long clusterMillis;
         if (catalog.unfinished() != null && page.time() - catalog.head().time() > LEAP_NANOS) {
             giveUpBase("all servers have been restarted");
         }
-        if (batch.receivedMillis() < completeUntilMillis() - CLOCK_STEP_MILLIS) {
- calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(completeUntilMillis()) + ". No later time can be restored until a new base is whole.");
+        long latest = Math.max(catalog.head().untilMillis(), completeUntilMillis());
+if (batch.receivedMillis() < latest - CLOCK_STEP_MILLIS) {
+ calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(latest) + ". No later time can be restored until a new base is whole.");
  basesGivenUp++;
  commit(catalog.rewound(batch.receivedMillis()));
 }

@@ -1,5 +1,7 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
 import java.time.Instant;
 import java.util.Optional;
 import dev.meander.transfer.Sample;
@@ -88,7 +90,32 @@ Sample sample = backup.sample();
         }
     }
 
-    private boolean isOwn(int part) { return part % share.of() == share.number() - 1; }
+    /**
+ * In place of {@link #run}, for a layer that is in use: adds the items that it lacks, and closes nothing. It keeps no ledger, since it is safe
+ * to repeat. Gives how many items it has left as they were.
+ */
+public long addMissing(int threads) throws IOException {
+ backup.prepare(this::isOwn);
+ List<Integer> own = IntStream.range(0, backup.parts()).filter(this::isOwn).boxed().toList();
+ LongAdder present = new LongAdder();
+ Workers.each(threads, own, connect, (client, part) -> {
+   LongAdder found = new LongAdder();
+   Loader.Sender sender = (writes, _) -> client.async().batch(writes.stream().map(Write::ifAbsent).toList()).thenApply(outcomes -> outcomes.stream().map(outcome -> {
+       MeanderException error = outcome.error();
+       if (error == null || error.code() != ErrorCode.CONFLICT) { return outcome; }
+       found.increment();
+       return new Outcome(0, true, null);
+   }).toList());
+   Loader loader = new Loader(List.of(sender), client.readMap(ClusterMap::serverCount), new Loader.Portion(slices(), threads), (_, why) -> why + ". It is safe to run the same command again");
+   backup.read(part, loader);
+   loader.finish();
+   tally.add(loader.saved() - found.sum());
+   present.add(found.sum());
+ });
+ return present.sum();
+}
+
+private boolean isOwn(int part) { return part % share.of() == share.number() - 1; }
 
 /** In another layer, the names of one part have any hash. */
 private int slices() { return backup instanceof OneLayer one && !one.layer().equals(one.into()) ? 1 : backup.parts(); }
