@@ -35,6 +35,13 @@ groups:
         labels: {severity: info}
         annotations:
           summary: Something in the cluster's setup is odd, such as settings that differ. `meander status` lists it.
+      - alert: MeanderArchiveLags
+        # Until its first base is whole, an archive's lag is infinite.
+        expr: min without (instance, pod) (meander_reader_lag_seconds) > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Recent times cannot be restored from {{ $labels.reader }}. See its log, and `meander readers`.
       - alert: MeanderGatewayCutOff
         expr: meander_cluster_reachable == 0 and ignoring (instance, pod) max without (instance, pod) (meander_cluster_reachable) == 1
         for: 1m

@@ -114,3 +114,11 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 23h, exp_samples: []}
       - {expr: *firing, eval_time: 25h, exp_samples: [{labels: '{alertname="MeanderHasNotices"}', value: 1}]}
+  - name: an archive that has stopped
+    interval: 1m
+    input_series:
+      - {series: 'meander_cluster_reachable{instance="a"}', values: 1x40}
+      - {series: 'meander_reader_lag_seconds{instance="a",reader="archive-1"}', values: 0+60x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="MeanderArchiveLags"}', value: 1}]}
