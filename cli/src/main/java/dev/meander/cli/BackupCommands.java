@@ -1,24 +1,24 @@
 package dev.meander.cli;
 
-import java.util.HashMap;
-import java.time.Instant;
-import dev.meander.transfer.archive.Moment;
-import java.time.OffsetDateTime;
-import dev.meander.transfer.backup.OneLayer;
-import java.util.Optional;
-import dev.meander.transfer.backup.Source;
-import dev.meander.transfer.archive.Archive;
-import java.util.concurrent.atomic.LongAdder;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.MeanderClient;
+import dev.meander.transfer.archive.Archive;
+import dev.meander.transfer.archive.Moment;
 import dev.meander.transfer.backup.Backup;
 import dev.meander.transfer.backup.Contents;
+import dev.meander.transfer.backup.OneLayer;
 import dev.meander.transfer.backup.Restore;
 import dev.meander.transfer.backup.Share;
+import dev.meander.transfer.backup.Source;
 import dev.meander.transfer.backup.Tally;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -121,7 +121,8 @@ final class BackupCommands {
 
     @Command(
             name = "restore",
-            description = "Check a backup or an archive, and load it into an empty cluster, or one layer of it into a live one. Run it again to resume.")
+            description =
+                    "Check a backup or an archive, and load it into an empty cluster, or one layer of it into a live one. Run it again to resume.")
     static final class Load extends OnFolder {
         @Option(names = "--dry-run", description = "Only check what would be loaded. Needs no cluster.")
         private boolean dryRun;
@@ -131,92 +132,151 @@ final class BackupCommands {
                 description = "Accept shares that may be of different backups of one cluster.")
         private boolean mixedShares;
 
-@Option(names = "--as-of", paramLabel = "TIME", description = "From an archive: the state at this time, such as 2027-01-10T14:04:00Z. Default: its latest.")
-private @Nullable OffsetDateTime asOf;
+        @Option(
+                names = "--as-of",
+                paramLabel = "TIME",
+                description =
+                        "From an archive: the state at this time, such as 2027-01-10T14:04:00Z. Default: its latest.")
+        private @Nullable OffsetDateTime asOf;
 
-@Option(names = "--layer", paramLabel = "LAYER", description = "Only this layer. The cluster's other layers go on serving.")
-private @Nullable String layer;
+        @Option(
+                names = "--layer",
+                paramLabel = "LAYER",
+                description = "Only this layer. The cluster's other layers go on serving.")
+        private @Nullable String layer;
 
-@Option(names = "--into", paramLabel = "LAYER", description = "The empty layer that gets its items. Default: the one of the same name.")
-private @Nullable String into;
+        @Option(
+                names = "--into",
+                paramLabel = "LAYER",
+                description = "The empty layer that gets its items. Default: the one of the same name.")
+        private @Nullable String into;
 
-@Option(names = "--only-missing", description = "With --layer: into a layer that is in use, and stays open. Items that it has are left as they are.")
-private boolean onlyMissing;
+        @Option(
+                names = "--only-missing",
+                description =
+                        "With --layer: into a layer that is in use, and stays open. Items that it has are left as they are.")
+        private boolean onlyMissing;
 
-@Option(names = "--scratch", paramLabel = "DIR", description = "Where the records of an archive are sorted. Default: Java's temporary folder.")
-private Path scratch = ExportCommand.SCRATCH;
+        @Option(
+                names = "--scratch",
+                paramLabel = "DIR",
+                description = "Where the records of an archive are sorted. Default: Java's temporary folder.")
+        private Path scratch = ExportCommand.SCRATCH;
 
         Load() {
             super(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8));
         }
 
-@Override
-void run(Share own) throws IOException {
- if ((into != null || onlyMissing) && layer == null) { throw new IllegalArgumentException((onlyMissing ? "--only-missing" : "--into") + " needs --layer, the layer to take the items from"); }
- if (!dryRun) {
-   // Checking may take minutes, so a cluster that is misnamed or down fails first.
-   try (MeanderClient client = connect()) { client.async().ready().join(); }
- }
- if (Archive.isIn(dir)) { fromArchive(own); } else { fromBackup(own); }
-}
+        @Override
+        void run(Share own) throws IOException {
+            if ((into != null || onlyMissing) && layer == null) {
+                throw new IllegalArgumentException((onlyMissing ? "--only-missing" : "--into")
+                        + " needs --layer, the layer to take the items from");
+            }
+            if (!dryRun) {
+                // Checking may take minutes, so a cluster that is misnamed or down fails first.
+                try (MeanderClient client = connect()) {
+                    client.async().ready().join();
+                }
+            }
+            if (Archive.isIn(dir)) {
+                fromArchive(own);
+            } else {
+                fromBackup(own);
+            }
+        }
 
-private void fromBackup(Share own) throws IOException {
- if (asOf != null) { throw new IllegalArgumentException(dir + " holds no archive, and a plain backup is of no one time; leave out --as-of"); }
- Contents backup = Contents.check(dir, threads, mixedShares);
- String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts()) + ", taken from " + backup.started() + " to " + backup.finished() + ".";
- if (dryRun && layer == null) {
-   report(whole, Map.of("items", backup.items(), "bytes", backup.bytes(), "parts", backup.parts(), "started", backup.started().toString(), "finished", backup.finished().toString()));
- } else {
-   terminal().say(whole);
-   use(backup, own);
- }
-}
+        private void fromBackup(Share own) throws IOException {
+            if (asOf != null) {
+                throw new IllegalArgumentException(
+                        dir + " holds no archive, and a plain backup is of no one time; leave out --as-of");
+            }
+            Contents backup = Contents.check(dir, threads, mixedShares);
+            String whole = "The backup is whole: " + size(backup.items(), backup.bytes(), backup.parts())
+                    + ", taken from " + backup.started() + " to " + backup.finished() + ".";
+            if (dryRun && layer == null) {
+                report(
+                        whole,
+                        Map.of(
+                                "items",
+                                backup.items(),
+                                "bytes",
+                                backup.bytes(),
+                                "parts",
+                                backup.parts(),
+                                "started",
+                                backup.started().toString(),
+                                "finished",
+                                backup.finished().toString()));
+            } else {
+                terminal().say(whole);
+                use(backup, own);
+            }
+        }
 
-private void fromArchive(Share own) throws IOException {
- Instant time = asOf != null ? asOf.toInstant() : defaultTime();
- try (Moment moment = Archive.awaiting(dir, time).at(time, layer, scratch)) {
-   terminal().say("Reading the archive as of " + time + ".");
-   use(moment, own);
- }
-}
+        private void fromArchive(Share own) throws IOException {
+            Instant time = asOf != null ? asOf.toInstant() : defaultTime();
+            try (Moment moment = Archive.awaiting(dir, time).at(time, layer, scratch)) {
+                terminal().say("Reading the archive as of " + time + ".");
+                use(moment, own);
+            }
+        }
 
-/** The archive has gone on since an interrupted restore chose its latest time. */
-private Instant defaultTime() throws IOException {
- Optional<Instant> begun = Optional.empty();
- if (!dryRun) { try (MeanderClient client = connect()) { begun = Restore.timeUnderWay(client); } }
- return begun.isPresent() ? begun.get() : new Archive(dir).latest();
-}
+        /** The archive has gone on since an interrupted restore chose its latest time. */
+        private Instant defaultTime() throws IOException {
+            Optional<Instant> begun = Optional.empty();
+            if (!dryRun) {
+                try (MeanderClient client = connect()) {
+                    begun = Restore.timeUnderWay(client);
+                }
+            }
+            return begun.isPresent() ? begun.get() : new Archive(dir).latest();
+        }
 
-private void use(Source all, Share own) throws IOException {
- Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
- Map<String, Object> figures = new HashMap<>();
- source.time().ifPresent(time -> figures.put("as_of", time.toString()));
- report(dryRun ? count(source, figures) : onlyMissing ? addMissing(source, own, figures) : load(source, own, figures), figures);
-}
+        private void use(Source all, Share own) throws IOException {
+            Source source = layer == null ? all : new OneLayer(all, layer, into == null ? layer : into);
+            Map<String, Object> figures = new HashMap<>();
+            source.time().ifPresent(time -> figures.put("as_of", time.toString()));
+            report(
+                    dryRun
+                            ? count(source, figures)
+                            : onlyMissing ? addMissing(source, own, figures) : load(source, own, figures),
+                    figures);
+        }
 
-private static String count(Source source, Map<String, Object> figures) throws IOException {
- LongAdder items = new LongAdder();
- source.prepare(_ -> true);
- for (int part = 0; part < source.parts(); part++) { source.read(part, _ -> items.increment()); }
- figures.put("items", items.sum());
- return "Items that would be restored: " + Terminal.number(items.sum()) + ".";
-}
+        private static String count(Source source, Map<String, Object> figures) throws IOException {
+            LongAdder items = new LongAdder();
+            source.prepare(_ -> true);
+            for (int part = 0; part < source.parts(); part++) {
+                source.read(part, _ -> items.increment());
+            }
+            figures.put("items", items.sum());
+            return "Items that would be restored: " + Terminal.number(items.sum()) + ".";
+        }
 
-private String addMissing(Source source, Share own, Map<String, Object> figures) throws IOException {
- Progress progress = progress();
- long present;
- try (progress) { present = new Restore(source, own, this::connect, tally, terminal()::say).addMissing(threads); }
- figures.putAll(Map.of("copied", tally.items(), "present", present, "seconds", progress.seconds()));
- return "Added " + progress.summary(tally.items()) + ". The layer already had " + Terminal.number(present) + " of those to restore.";
-}
+        private String addMissing(Source source, Share own, Map<String, Object> figures) throws IOException {
+            Progress progress = progress();
+            long present;
+            try (progress) {
+                present = new Restore(source, own, this::connect, tally, terminal()::say).addMissing(threads);
+            }
+            figures.putAll(Map.of("copied", tally.items(), "present", present, "seconds", progress.seconds()));
+            return "Added " + progress.summary(tally.items()) + ". The layer already had " + Terminal.number(present)
+                    + " of those to restore.";
+        }
 
-private String load(Source source, Share own, Map<String, Object> figures) throws IOException {
- Progress progress = progress();
- int left;
- try (progress) { left = new Restore(source, own, this::connect, tally, terminal()::say).run(threads); }
- if (source instanceof Contents backup) { figures.put("items", backup.items()); }
- figures.putAll(Map.of("copied", tally.items(), "complete", left == 0, "seconds", progress.seconds()));
- return "Restored " + progress.summary(tally.items()) + ". " + (left == 0 ? "The restore is complete." : "Parts left to other shares: " + left + ".");
-}
-}
+        private String load(Source source, Share own, Map<String, Object> figures) throws IOException {
+            Progress progress = progress();
+            int left;
+            try (progress) {
+                left = new Restore(source, own, this::connect, tally, terminal()::say).run(threads);
+            }
+            if (source instanceof Contents backup) {
+                figures.put("items", backup.items());
+            }
+            figures.putAll(Map.of("copied", tally.items(), "complete", left == 0, "seconds", progress.seconds()));
+            return "Restored " + progress.summary(tally.items()) + ". "
+                    + (left == 0 ? "The restore is complete." : "Parts left to other shares: " + left + ".");
+        }
+    }
 }

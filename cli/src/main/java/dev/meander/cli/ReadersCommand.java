@@ -1,19 +1,22 @@
 package dev.meander.cli;
 
-import dev.meander.wire.ClusterStatus;
 import dev.meander.client.ErrorCode;
-import dev.meander.gateway.json.Json;
-import java.util.List;
-import java.util.Map;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.gateway.json.Json;
+import dev.meander.wire.ClusterStatus;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "readers", description = "List the archives for which the servers keep changes, or remove one.")
 final class ReadersCommand extends ClientCommand {
-    @Option(names = "--remove", paramLabel = "NAME", description = "Keep nothing more for this one. Stop it first, or it comes back.")
+    @Option(
+            names = "--remove",
+            paramLabel = "NAME",
+            description = "Keep nothing more for this one. Stop it first, or it comes back.")
     private @Nullable String removed;
 
     @Override
@@ -35,7 +38,8 @@ final class ReadersCommand extends ClientCommand {
     }
 
     private void remove(MeanderClient client, ClusterStatus status, String name) {
-        if (status.getReadersList().stream().noneMatch(reader -> reader.getName().equals(name))) {
+        if (status.getReadersList().stream()
+                .noneMatch(reader -> reader.getName().equals(name))) {
             throw new MeanderException(ErrorCode.NOT_FOUND, "no reader is named " + name);
         }
         client.async().removeReader(name).join();
@@ -49,7 +53,9 @@ final class ReadersCommand extends ClientCommand {
     static List<String> lines(ClusterStatus status) {
         return status.getReadersList().stream()
                 .map(reader -> "Reader " + reader.getName() + ": "
-                        + (reader.getCompleteUntilMs() == 0 ? "has no whole copy yet" : seconds(reader.getLagMs()) + " behind")
+                        + (reader.getCompleteUntilMs() == 0
+                                ? "has no whole copy yet"
+                                : seconds(reader.getLagMs()) + " behind")
                         + ", last heard " + seconds(reader.getSilentMs()) + " ago.")
                 .toList();
     }

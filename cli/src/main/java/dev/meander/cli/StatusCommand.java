@@ -81,8 +81,10 @@ final class StatusCommand extends ClientCommand {
         if (ranges) {
             print(ranges(status).lines());
         }
-        if (status.getReadersCount() > 0) { print(ReadersCommand.lines(status)); }
-status.getProblemsList().forEach(problem -> print("Problem: ", problem));
+        if (status.getReadersCount() > 0) {
+            print(ReadersCommand.lines(status));
+        }
+        status.getProblemsList().forEach(problem -> print("Problem: ", problem));
         status.getNoticesList().forEach(notice -> print("Notice:  ", notice));
         cluster.local()
                 .ifPresent(local -> local.names().stream()

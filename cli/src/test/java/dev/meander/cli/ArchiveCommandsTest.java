@@ -1,35 +1,36 @@
 package dev.meander.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import dev.meander.protocol.LayerNames;
-import java.util.List;
-import dev.meander.launch.LocalCluster;
-import java.util.Map;
-import dev.meander.client.MeanderClient;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.meander.client.Item;
-import dev.meander.client.Write;
+import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
+import dev.meander.client.Write;
+import dev.meander.launch.LocalCluster;
+import dev.meander.protocol.LayerNames;
+import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** An archive of one real server in two shares, which were killed, missed some changes and a drop, and were started again. */
 @Timeout(300)
@@ -94,13 +95,20 @@ class ArchiveCommandsTest {
         on(target.dir(), "restore", archive, "--as-of", beforeDrop).ok();
 
         assertThat(items(to)).isEqualTo(itemsBeforeDrop);
-        assertThat(to.get("bikes", "brief").orElseThrow().timeLeft()).isBetween(Duration.ofMinutes(55), Duration.ofMinutes(61));
+        assertThat(to.get("bikes", "brief").orElseThrow().timeLeft())
+                .isBetween(Duration.ofMinutes(55), Duration.ofMinutes(61));
     }
 
     @Test
     void withoutATimeItHasTheLatestStateAlsoInShares() {
-        assertThat(on(target.dir(), "restore", archive, "--share=1/2", "--json").ok().json().get("complete").asBoolean()).isFalse();
-        on(target.dir(), "restore", archive, "--as-of", beforeDrop).exits(Exit.CONFLICT, "another backup, time or layer");
+        assertThat(on(target.dir(), "restore", archive, "--share=1/2", "--json")
+                        .ok()
+                        .json()
+                        .get("complete")
+                        .asBoolean())
+                .isFalse();
+        on(target.dir(), "restore", archive, "--as-of", beforeDrop)
+                .exits(Exit.CONFLICT, "another backup, time or layer");
         on(target.dir(), "restore", archive, "--share=2/2").ok();
 
         assertThat(items(to)).isEqualTo(items(from));
@@ -112,25 +120,33 @@ class ArchiveCommandsTest {
         restoreBikesInto("lockers").exits(Exit.CONFLICT, "the layer lockers has 1 item");
 
         restoreBikesInto("bikes-old", "--share=1/2").ok();
-        on(target.dir(), "near", 0, 0, "30000km", "--layer=bikes-old").exits(Exit.UNAVAILABLE, "the layer bikes-old answers no reads");
+        on(target.dir(), "near", 0, 0, "30000km", "--layer=bikes-old")
+                .exits(Exit.UNAVAILABLE, "the layer bikes-old answers no reads");
         to.put("lockers", "b", 1, 2, new byte[0]);
-        assertThat(on(target.dir(), "near", 0, 0, "1000km", "--count").ok().out()).isEqualTo("2\n");
+        assertThat(on(target.dir(), "near", 0, 0, "1000km", "--count").ok().out())
+                .isEqualTo("2\n");
 
         restoreBikesInto("bikes-old").exits(Exit.OK, "Resuming");
         assertThat(to.layers()).isEqualTo(Map.of("lockers", 2L, "bikes-old", (long) BIKES));
-        assertThat(to.get("bikes-old", "id8").orElseThrow().fields()).isEqualTo(itemsBeforeDrop.get("bikes/id8").fields());
+        assertThat(to.get("bikes-old", "id8").orElseThrow().fields())
+                .isEqualTo(itemsBeforeDrop.get("bikes/id8").fields());
     }
 
     @Test
-void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
- to.put("bikes", "id8", 1, 2, "later".getBytes(UTF_8));
+    void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
+        to.put("bikes", "id8", 1, 2, "later".getBytes(UTF_8));
 
- assertThat(restoreBikesInto("bikes", "--only-missing", "--json").ok().json().get("present").asInt()).isOne();
- assertThat(to.count("bikes")).isEqualTo(BIKES);
- assertThat(to.get("bikes", "id8").orElseThrow().text()).isEqualTo("later");
-}
+        assertThat(restoreBikesInto("bikes", "--only-missing", "--json")
+                        .ok()
+                        .json()
+                        .get("present")
+                        .asInt())
+                .isOne();
+        assertThat(to.count("bikes")).isEqualTo(BIKES);
+        assertThat(to.get("bikes", "id8").orElseThrow().text()).isEqualTo("later");
+    }
 
-@Test
+    @Test
     void aLayerOfAPlainBackupGoesIntoALiveCluster() {
         Path backup = dir.resolve("backup");
         on(source.dir(), "backup", backup).ok();
@@ -145,9 +161,13 @@ void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
     @Test
     void theOperatorIsShownTheTimesTheDropAndTheLag() {
         JsonNode shown = meander("archive", archive, "--check", "--json").ok().json();
-        assertThat(beforeDrop).isBetween(Instant.parse(shown.get("from").asString()), Instant.parse(shown.at("/drops/0/time").asString()));
+        assertThat(beforeDrop)
+                .isBetween(
+                        Instant.parse(shown.get("from").asString()),
+                        Instant.parse(shown.at("/drops/0/time").asString()));
         assertThat(on(source.dir(), "status", "--json").json().get("readers")).hasSize(2);
-        on(target.dir(), "restore", archive, "--as-of", "2020-01-01T00:00:00+02:00").exits(Exit.INVALID, "It has the times from");
+        on(target.dir(), "restore", archive, "--as-of", "2020-01-01T00:00:00+02:00")
+                .exits(Exit.INVALID, "It has the times from");
     }
 
     @Test
@@ -161,7 +181,12 @@ void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
     }
 
     private static Run restoreBikesInto(String layer, String... more) {
-        return on(target.dir(), Stream.concat(Stream.of("restore", archive, "--as-of", beforeDrop, "--layer=bikes", "--into", layer), Stream.of(more)).toArray());
+        return on(
+                target.dir(),
+                Stream.concat(
+                                Stream.of("restore", archive, "--as-of", beforeDrop, "--layer=bikes", "--into", layer),
+                                Stream.of(more))
+                        .toArray());
     }
 
     /** Returns once they have all changes so far. */
@@ -170,8 +195,16 @@ void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
         Instant now = Instant.now();
         for (String share : List.of("1/2", "2/2")) {
             ARCHIVERS.add(new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m", "-cp", System.getProperty("java.class.path"),
-                            Main.class.getName(), "archive", archive.toString(), "--share=" + share, "--cluster=" + source.dir())
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Xmx256m",
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Main.class.getName(),
+                            "archive",
+                            archive.toString(),
+                            "--share=" + share,
+                            "--cluster=" + source.dir())
                     .redirectOutput(Redirect.DISCARD)
                     .redirectError(Redirect.DISCARD)
                     .start());
@@ -184,13 +217,21 @@ void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
 
     private static boolean reaches(Instant time) {
         Run show = meander("archive", archive, "--show", "--json");
-        return show.status() == Exit.OK && !show.json().get("until").isNull() && Instant.parse(show.json().get("until").asString()).isAfter(time);
+        return show.status() == Exit.OK
+                && !show.json().get("until").isNull()
+                && Instant.parse(show.json().get("until").asString()).isAfter(time);
     }
 
     private static void put(String layer, int count, int round) {
         Random random = new Random(round);
         List<Write> writes = IntStream.range(0, count)
-                .mapToObj(id -> Write.put(layer, "id" + id, random.nextDouble(-80, 80), random.nextDouble(-180, 180), ("round " + round).getBytes(UTF_8)).fields(Map.of("round", round)))
+                .mapToObj(id -> Write.put(
+                                layer,
+                                "id" + id,
+                                random.nextDouble(-80, 80),
+                                random.nextDouble(-180, 180),
+                                ("round " + round).getBytes(UTF_8))
+                        .fields(Map.of("round", round)))
                 .toList();
         assertThat(from.batch(writes)).allMatch(Outcome::saved);
     }
@@ -198,7 +239,19 @@ void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
     /** By name, without their versions. */
     private static Map<String, Item> items(MeanderClient client) {
         Map<String, Item> items = new HashMap<>();
-        client.export(List.of(), page -> page.forEach(item -> items.put(item.layer() + "/" + item.id(), new Item(item.layer(), item.id(), item.lat(), item.lon(), item.value(), 0, item.fields(), null))));
+        client.export(
+                List.of(),
+                page -> page.forEach(item -> items.put(
+                        item.layer() + "/" + item.id(),
+                        new Item(
+                                item.layer(),
+                                item.id(),
+                                item.lat(),
+                                item.lon(),
+                                item.value(),
+                                0,
+                                item.fields(),
+                                null))));
         return items;
     }
 }

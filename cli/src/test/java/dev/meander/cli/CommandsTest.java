@@ -90,7 +90,8 @@ class CommandsTest {
         in("followed", "delete", "a").ok();
         Run next = in("followed", "changes", "--snapshot", "--cursor-file", cursor, "--circle", 1, 2, "1km", "--json");
         assertThat(next.ok().out())
-                .startsWith("{\"op\":\"delete\",\"time\":").contains(",\"layer\":\"followed\",\"id\":\"a\"")
+                .startsWith("{\"op\":\"delete\",\"time\":")
+                .contains(",\"layer\":\"followed\",\"id\":\"a\"")
                 .hasLineCount(1);
         in("followed", "changes", "--cursor-file", cursor).exits(Exit.INVALID, "another area");
     }

@@ -1,6 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.wire.NamedReader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
@@ -52,6 +51,7 @@ import dev.meander.wire.DrainReply;
 import dev.meander.wire.DrainRequest;
 import dev.meander.wire.LayoutRequest;
 import dev.meander.wire.LocateReply;
+import dev.meander.wire.NamedReader;
 import dev.meander.wire.StatusRequest;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -326,11 +326,14 @@ public final class AsyncClient implements AutoCloseable {
     }
 
     /** For {@code meander restore} only: how many items a layer has, also while its restore has closed it. */
-public CompletableFuture<Long> countRestored(String layer) {
- return checked(() -> { Checks.layer(layer); return call((scope, done) -> new TotalCount(scope, LocateReply::getCount, done::accept).start(layer)); });
-}
+    public CompletableFuture<Long> countRestored(String layer) {
+        return checked(() -> {
+            Checks.layer(layer);
+            return call((scope, done) -> new TotalCount(scope, LocateReply::getCount, done::accept).start(layer));
+        });
+    }
 
-/**
+    /**
      * Deletes every item of a layer, and gives how many there were. Writes of the layer wait meanwhile. It has no time limit while it gets on. After {@code OUTCOME_UNKNOWN} the servers may go on with it; call it until it succeeds before you fill the layer again.
      */
     public CompletableFuture<Long> dropLayer(String layer) {
@@ -357,10 +360,13 @@ public CompletableFuture<Long> countRestored(String layer) {
     }
 
     /** For {@code meander restore} only: has the cluster refuse all other reads and writes until {@link #endRestore}. */
-    public CompletableFuture<Long> beginRestore(long number) { return beginRestore(number, ""); }
+    public CompletableFuture<Long> beginRestore(long number) {
+        return beginRestore(number, "");
+    }
 
-/** Likewise, but only those of this layer, unless that is empty. */
-public CompletableFuture<Long> beginRestore(long number, String layer) { return call((scope, done) -> new RestoreStart(scope, number, layer, () -> done.accept(number)).start());
+    /** Likewise, but only those of this layer, unless that is empty. */
+    public CompletableFuture<Long> beginRestore(long number, String layer) {
+        return call((scope, done) -> new RestoreStart(scope, number, layer, () -> done.accept(number)).start());
     }
 
     /** For {@code meander restore} only: drops its layer, unless the {@linkplain Write#restoring restore of this number} has ended and the layer may be a later one's. */
@@ -438,26 +444,30 @@ public CompletableFuture<Long> beginRestore(long number, String layer) { return 
     }
 
     /** For {@code meander archive}: as {@link #changes}, with the changes as they are stored. */
-public CompletableFuture<RecordPage> records(Feed feed) { return checked(() -> call(feed.pollRecords())); }
+    public CompletableFuture<RecordPage> records(Feed feed) {
+        return checked(() -> call(feed.pollRecords()));
+    }
 
-/**
- * For {@code meander archive}: has the servers keep all records after this {@linkplain RecordPage#time time}, for the reader of
- * this name, within {@code history.held-mb}. They forget a reader that has not called for a week.
- *
- * @param completeUntilMillis for the status: the wall time up to which it has a whole copy, or 0
- */
-public CompletableFuture<Void> holdRecords(String reader, long after, long completeUntilMillis) {
- return tell(NamedReader.newBuilder().setName(reader).setTime(after).setCompleteUntilMs(completeUntilMillis));
-}
+    /**
+     * For {@code meander archive}: has the servers keep all records after this {@linkplain RecordPage#time time}, for the reader of
+     * this name, within {@code history.held-mb}. They forget a reader that has not called for a week.
+     *
+     * @param completeUntilMillis for the status: the wall time up to which it has a whole copy, or 0
+     */
+    public CompletableFuture<Void> holdRecords(String reader, long after, long completeUntilMillis) {
+        return tell(NamedReader.newBuilder().setName(reader).setTime(after).setCompleteUntilMs(completeUntilMillis));
+    }
 
-/** Ends {@link #holdRecords}. */
-public CompletableFuture<Void> removeReader(String reader) { return tell(NamedReader.newBuilder().setName(reader).setRemove(true)); }
+    /** Ends {@link #holdRecords}. */
+    public CompletableFuture<Void> removeReader(String reader) {
+        return tell(NamedReader.newBuilder().setName(reader).setRemove(true));
+    }
 
-private CompletableFuture<Void> tell(NamedReader.Builder reader) {
- return control(ControlRequest.newBuilder().setReader(reader).build()).thenAccept(reply -> {});
-}
+    private CompletableFuture<Void> tell(NamedReader.Builder reader) {
+        return control(ControlRequest.newBuilder().setReader(reader).build()).thenAccept(reply -> {});
+    }
 
-/**
+    /**
      * Goes on until it is closed or fails. After anything but {@code CURSOR_EXPIRED}, {@code TOO_LARGE} or {@code INVALID}, it can be
      * resumed from its last cursor. The watches of a client share its first thread, and their reading of the ground.
      */

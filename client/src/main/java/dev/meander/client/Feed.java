@@ -159,10 +159,10 @@ public final class Feed {
     }
 
     BiConsumer<Scope, Consumer<RecordPage>> pollRecords() {
- return Poll.ofRecords(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
-}
+        return Poll.ofRecords(spec, cursor, start != Start.NOW, start == Start.BEFORE_SNAPSHOT ? 0 : limit, wait);
+    }
 
-private Feed in(Area area) {
+    private Feed in(Area area) {
         return with(new FeedSpec(spec.layers(), area, spec.homes()));
     }
 

@@ -18,10 +18,12 @@ public record ItemChange(
         String layer,
         String id,
         long version,
-        @Nullable Item item, Instant time) {
-/** With the time that its version stands for. */
-public ItemChange(Op op, String layer, String id, long version, @Nullable Item item) { this(op, layer, id, version, item, Instant.EPOCH.plus(version, ChronoUnit.MICROS)); }
-
+        @Nullable Item item,
+        Instant time) {
+    /** With the time that its version stands for. */
+    public ItemChange(Op op, String layer, String id, long version, @Nullable Item item) {
+        this(op, layer, id, version, item, Instant.EPOCH.plus(version, ChronoUnit.MICROS));
+    }
 
     public enum Op {
         /** An insert, a move, a patch or a replacement. */

@@ -201,12 +201,16 @@ public final class MeanderClient implements AutoCloseable {
     }
 
     /** See {@link AsyncClient#beginRestore(long, String)}. */
-public void beginRestore(long number, String layer) { await(() -> async.beginRestore(number, layer)); }
+    public void beginRestore(long number, String layer) {
+        await(() -> async.beginRestore(number, layer));
+    }
 
-/** See {@link AsyncClient#countRestored}. */
-public long countRestored(String layer) { return await(() -> async.countRestored(layer)); }
+    /** See {@link AsyncClient#countRestored}. */
+    public long countRestored(String layer) {
+        return await(() -> async.countRestored(layer));
+    }
 
-/** See {@link AsyncClient#endRestore}. */
+    /** See {@link AsyncClient#endRestore}. */
     public void endRestore(long number) {
         await(() -> async.endRestore(number));
     }

@@ -1,8 +1,9 @@
 package dev.meander.client;
 
+import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.protocol.HistoryRecord;
 import java.util.List;
-import dev.meander.client.internal.rows.StoredRows;
+
 /**
  * The next changes of a {@link Feed} as the servers store them, for an archive. Every range that a drop has found items in gives a record of it.
  *
@@ -12,7 +13,10 @@ import dev.meander.client.internal.rows.StoredRows;
  * @param newest no change that was acknowledged before the call has a later causal time; 0 while a snapshot goes on
  * @param clusterMillis the present in the cluster time, in which rows have their deadlines
  */
-public record RecordPage(List<HistoryRecord> records, String cursor, long cluster, long time, long newest, long clusterMillis) {
-/** The item of a put, with the time that it had left at this cluster time. */
-public static Item item(HistoryRecord put, long clusterMillis) { return StoredRows.item(put.name(), put.row(), clusterMillis); }
+public record RecordPage(
+        List<HistoryRecord> records, String cursor, long cluster, long time, long newest, long clusterMillis) {
+    /** The item of a put, with the time that it had left at this cluster time. */
+    public static Item item(HistoryRecord put, long clusterMillis) {
+        return StoredRows.item(put.name(), put.row(), clusterMillis);
+    }
 }

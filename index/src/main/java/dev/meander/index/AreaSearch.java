@@ -91,7 +91,7 @@ final class AreaSearch {
         start = span.start();
         stop = span.end();
         long bytesBefore = hits.bytes();
-        
+
         int workEach = Math.max(MIN_WORK_PER_LAYER, (MAX_WORK - work()) / Math.max(1, layers.size()));
         for (Layer layer : layers) {
             byteLimit = hits.bytes() + enoughBytes - bytesBefore;

@@ -1,11 +1,10 @@
 package dev.meander.gateway;
 
-import java.time.Instant;
-import tools.jackson.databind.node.ObjectNode;
-import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The change feed, on real servers. */
 @ExtendWith(Rig.Shared.class)
@@ -34,7 +34,7 @@ class ChangesOverHttpTest {
     @Test
     void eachKindOfChangeComesInItsForm() {
         String cursor = open("layer=told");
-Instant began = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        Instant began = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         String path = Http.item("told", "a");
         http.send("PUT", path, "{'lat':1,'lon':2,'value':'v','fields':{'n':80}}")
                 .ok();
@@ -50,8 +50,14 @@ Instant began = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         JsonNode page = http.send("POST", "/v1/changes", "{'layer':['told'],'limit':6,'cursor':'" + cursor + "'}")
                 .ok();
         assertThat(page.findValuesAsString("op")).containsExactly("put", "put", "delete", "put", "drop", "put");
-        assertThat(page.findValuesAsString("time")).hasSize(6).isSorted().allSatisfy(time -> assertThat(Instant.parse(time)).isBetween(began, Instant.now()));
-assertThat(((ObjectNode) page.at("/changes/1")).without("time").toString().replace('"', '\''))
+        assertThat(page.findValuesAsString("time"))
+                .hasSize(6)
+                .isSorted()
+                .allSatisfy(time -> assertThat(Instant.parse(time)).isBetween(began, Instant.now()));
+        assertThat(((ObjectNode) page.at("/changes/1"))
+                        .without("time")
+                        .toString()
+                        .replace('"', '\''))
                 .isEqualTo("{'op':'put','layer':'told','id':'a','lat':-40.0,'lon':170.0,'version':'" + version
                         + "','value':'v','fields':{'n':80}}");
         assertThat(page.at("/changes/2").propertyNames()).containsExactly("op", "time", "layer", "id", "version");

@@ -34,8 +34,11 @@ class PrometheusTest {
     @Test
     void theRulesAndTheDashboardFitTheSeriesOfARealClusterUntilItFails(@TempDir Path dir) throws IOException {
         try (Rig rig = new Rig(3, Map.of())) {
-            rig.client.async().holdRecords("archive-1", 1, System.currentTimeMillis()).join();
-List<String> names = rig.cluster.names();
+            rig.client
+                    .async()
+                    .holdRecords("archive-1", 1, System.currentTimeMillis())
+                    .join();
+            List<String> names = rig.cluster.names();
             List<String> servers =
                     names.stream().map(rig.cluster::metricsAddress).toList();
             try (RealPrometheus prometheus = RealPrometheus.start(dir, "127.0.0.1:" + rig.http.port(), servers)) {

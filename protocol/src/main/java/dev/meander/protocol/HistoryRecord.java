@@ -49,9 +49,9 @@ public final class HistoryRecord {
     public static final long NO_ORIGIN = -1;
 
     /** Below the bits of any longitude, which a deletion used to have there. */
-private static final long MAX_WALL_MICROS = 1L << 58;
+    private static final long MAX_WALL_MICROS = 1L << 58;
 
-private static final int TIME_AT = 4;
+    private static final int TIME_AT = 4;
     private static final int VERSION_AT = 12;
     private static final int KEY_AT = 20;
     private static final int DETAILS_AT = 36;
@@ -79,7 +79,8 @@ private static final int TIME_AT = 4;
     }
 
     /** For the row that the step takes from this cell. Its value is left out. */
-    public static HistoryRecord removal(long time, long cell, ItemName name, byte[] row, ChangeRecord step, long wallMicros) {
+    public static HistoryRecord removal(
+            long time, long cell, ItemName name, byte[] row, ChangeRecord step, long wallMicros) {
         return of(
                 !step.isDeletion() ? Kind.DEPART : step.isExpiry() ? Kind.EXPIRE : Kind.DELETE,
                 time,
@@ -95,18 +96,14 @@ private static final int TIME_AT = 4;
         return of(Kind.ERASE, time, cut, name.groundKey(cell), 0, wallMicros, name.bytes(), withoutValue(row));
     }
 
-    public static HistoryRecord drop(long time, Span span, String layer, long cut, boolean foundItems, long wallMicros) { Key end = span.end();
-byte[] rest = new byte[(foundItems ? 0 : 1) + (wallMicros == 0 ? 0 : Long.BYTES)];
-if (wallMicros != 0) { LONG.set(rest, rest.length - Long.BYTES, wallMicros); }
-        return of(
-                Kind.DROP,
-                time,
-                cut,
-                span.start(),
-                end.cell(),
-                end.hash(),
-                LayerNames.prefix(layer),
-                rest);
+    public static HistoryRecord drop(
+            long time, Span span, String layer, long cut, boolean foundItems, long wallMicros) {
+        Key end = span.end();
+        byte[] rest = new byte[(foundItems ? 0 : 1) + (wallMicros == 0 ? 0 : Long.BYTES)];
+        if (wallMicros != 0) {
+            LONG.set(rest, rest.length - Long.BYTES, wallMicros);
+        }
+        return of(Kind.DROP, time, cut, span.start(), end.cell(), end.hash(), LayerNames.prefix(layer), rest);
     }
 
     public static HistoryRecord breakOf(long time, Span span, long layerBits) {
@@ -115,10 +112,12 @@ if (wallMicros != 0) { LONG.set(rest, rest.length - Long.BYTES, wallMicros); }
     }
 
     /** The records that fill the array. */
-    public static List<HistoryRecord> listOf(byte[] bytes) { return listOf(bytes, 0); }
+    public static List<HistoryRecord> listOf(byte[] bytes) {
+        return listOf(bytes, 0);
+    }
 
-/** Likewise, from this offset on. */
-public static List<HistoryRecord> listOf(byte[] bytes, int from) {
+    /** Likewise, from this offset on. */
+    public static List<HistoryRecord> listOf(byte[] bytes, int from) {
         List<HistoryRecord> records = new ArrayList<>();
         for (int at = from; at < bytes.length; at += (int) INT.get(bytes, at)) {
             records.add(new HistoryRecord(bytes, at));
@@ -189,25 +188,26 @@ public static List<HistoryRecord> listOf(byte[] bytes, int from) {
 
     /** Of a drop: whether its span had any. */
     public boolean foundItems() {
-        return (at + length() - rowAt()) % Long.BYTES == 0; }
+        return (at + length() - rowAt()) % Long.BYTES == 0;
+    }
 
-/**
- * When the change was logged, by the wall clock of its range's leader, in microseconds since 1970. Without one, as before cluster
- * version 5, it is the version, which began as such a reading.
- */
-public long wallMicros() {
- long wall = switch (kind()) {
-   case PUT, DELETE, EXPIRE, ERASE -> number(DETAILS_AT + Long.BYTES);
-   case DROP -> at + length() - rowAt() < Long.BYTES ? 0 : number(length() - Long.BYTES);
-   case DEPART, BREAK -> 0;
- };
- return wall > 0 && wall < MAX_WALL_MICROS ? wall : version();
-}
+    /**
+     * When the change was logged, by the wall clock of its range's leader, in microseconds since 1970. Without one, as before cluster
+     * version 5, it is the version, which began as such a reading.
+     */
+    public long wallMicros() {
+        long wall = switch (kind()) {
+            case PUT, DELETE, EXPIRE, ERASE -> number(DETAILS_AT + Long.BYTES);
+            case DROP -> at + length() - rowAt() < Long.BYTES ? 0 : number(length() - Long.BYTES);
+            case DEPART, BREAK -> 0;
+        };
+        return wall > 0 && wall < MAX_WALL_MICROS ? wall : version();
+    }
 
-/** As 0.6.0 reads it. */
-public HistoryRecord withoutDropTime() {
- return kind() == Kind.DROP ? drop(time, span(), layer(), version(), foundItems(), 0) : this;
-}
+    /** As 0.6.0 reads it. */
+    public HistoryRecord withoutDropTime() {
+        return kind() == Kind.DROP ? drop(time, span(), layer(), version(), foundItems(), 0) : this;
+    }
 
     /** Of a put: the cell that has its {@link Kind#DEPART}, or {@link #NO_ORIGIN}. */
     public long origin() {

@@ -19,10 +19,13 @@ public final class NameSlices {
     }
 
     /** The slice whose {@link #span} holds the name's home key. */
-    public static int of(ItemName name, int slices) { return of(name.hash(), slices); }
+    public static int of(ItemName name, int slices) {
+        return of(name.hash(), slices);
+    }
 
-/** Likewise, by the name's hash. */
-public static int of(long hash, int slices) { long offset = Key.home(hash).cell() - Key.FIRST_HOME.cell();
+    /** Likewise, by the name's hash. */
+    public static int of(long hash, int slices) {
+        long offset = Key.home(hash).cell() - Key.FIRST_HOME.cell();
         return (int) Math.multiplyHigh(offset, (long) slices << (Long.SIZE - Key.FACE_SHIFT));
     }
 

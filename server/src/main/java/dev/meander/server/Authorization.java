@@ -88,7 +88,7 @@ final class Authorization {
         return switch (request.getBodyCase()) {
             case STATUS -> Access.READ;
             case LAYOUT -> Access.WRITE;
-case READER -> request.getReader().getRemove() ? Access.WRITE : Access.READ;
+            case READER -> request.getReader().getRemove() ? Access.WRITE : Access.READ;
             case DRAIN, UPGRADE, ACCESS -> Access.ADMIN;
             default -> Access.PEER;
         };

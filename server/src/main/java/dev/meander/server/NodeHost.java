@@ -1,6 +1,5 @@
 package dev.meander.server;
 
-import dev.meander.wire.NamedReader;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
@@ -25,6 +24,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Hardware;
+import dev.meander.wire.NamedReader;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeLoad;
 import dev.meander.wire.Report;
@@ -305,12 +305,16 @@ final class NodeHost implements Host {
     }
 
     @Override
-public Collection<NamedReader> readers() { return controlState().map(ControlState::readers).orElse(List.of()); }
+    public Collection<NamedReader> readers() {
+        return controlState().map(ControlState::readers).orElse(List.of());
+    }
 
-@Override
-public void holdHistory(List<Long> readerTimes) { replicas.history.holdFor(readerTimes, replicas.persistence().changes()); }
+    @Override
+    public void holdHistory(List<Long> readerTimes) {
+        replicas.history.holdFor(readerTimes, replicas.persistence().changes());
+    }
 
-@Override
+    @Override
     public List<Timeline> timelines() {
         return controlState().map(state -> state.lineage().timelines()).orElse(List.of());
     }

@@ -47,9 +47,9 @@ public final class Simulation {
     private static final int ONE_FOLLOWED_IN = 3;
 
     /** One run in so many has an archive. None of them mixes two builds. */
-private static final int ONE_ARCHIVED_IN = 12;
+    private static final int ONE_ARCHIVED_IN = 12;
 
-/** One run in so many has request keys. None of them mixes two builds. */
+    /** One run in so many has request keys. None of them mixes two builds. */
     private static final int ONE_KEYED_IN = 4;
 
     /** One run in so many is followed by a {@link HistoryChurn}, in a cluster of its own. */
@@ -89,7 +89,8 @@ private static final int ONE_ARCHIVED_IN = 12;
                             seed % ONE_DRILL_IN == 2,
                             seed % ONE_FOLLOWED_IN == 1,
                             seed % ONE_KEYED_IN == 2,
-                            seed % ONE_ARCHIVED_IN == 5, seed >= FIRST_FILTERING);
+                            seed % ONE_ARCHIVED_IN == 5,
+                            seed >= FIRST_FILTERING);
             if (seed % ONE_CHURN_IN == 11) {
                 world.count("run.history-churn");
                 new HistoryChurn(seed).run();
@@ -103,7 +104,13 @@ private static final int ONE_ARCHIVED_IN = 12;
     }
 
     private void run(
-            boolean upgrading, boolean dropping, boolean drilling, boolean followed, boolean keyed, boolean archived, boolean filtering) {
+            boolean upgrading,
+            boolean dropping,
+            boolean drilling,
+            boolean followed,
+            boolean keyed,
+            boolean archived,
+            boolean filtering) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -159,8 +166,10 @@ private static final int ONE_ARCHIVED_IN = 12;
         if (followed) {
             feeds.start(workload.towns(), profile.durationNanos() / 2, calm);
         }
-        if (archived) { feeds.startArchive(profile.durationNanos() / 2); }
-meddler.start();
+        if (archived) {
+            feeds.startArchive(profile.durationNanos() / 2);
+        }
+        meddler.start();
         for (long end = world.now() + profile.durationNanos(); world.now() < end; ) {
             world.runFor(world.random().nextLong(2 * profile.faultGapNanos()));
             if (!calm) {

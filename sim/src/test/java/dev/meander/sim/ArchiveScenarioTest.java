@@ -1,28 +1,28 @@
 package dev.meander.sim;
 
-import dev.meander.transfer.archive.Archiver;
-import dev.meander.sim.load.Archivist;
-import dev.meander.client.AsyncClient;
-import dev.meander.wire.ClusterStatus;
-import dev.meander.sim.check.Details;
-import java.time.Duration;
-import dev.meander.sim.cluster.Feeds;
-import java.util.List;
-import dev.meander.sim.cluster.Machine;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.meander.sim.load.SimClient.Edit;
-import dev.meander.sim.check.Change.Condition;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.meander.client.Write;
+import dev.meander.client.AsyncClient;
 import dev.meander.client.Feed;
+import dev.meander.client.Write;
+import dev.meander.sim.check.Change.Condition;
+import dev.meander.sim.check.Details;
+import dev.meander.sim.cluster.Feeds;
+import dev.meander.sim.cluster.Machine;
+import dev.meander.sim.load.Archivist;
+import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.transfer.archive.Archiver;
+import dev.meander.wire.ClusterStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test ends with the check of the history, which has the restores as exports of their instants. */
 class ArchiveScenarioTest {
@@ -41,7 +41,11 @@ class ArchiveScenarioTest {
 
         void move(int times, int padding, long apartNanos) {
             for (int i = 0; i < times; i++) {
-                assertThat(stage.client.writeNow(new Edit(bike(i % BIKES), stage.town.place(), padding, Condition.NONE, Details.NONE)).saved()).isTrue();
+                assertThat(stage.client
+                                .writeNow(new Edit(
+                                        bike(i % BIKES), stage.town.place(), padding, Condition.NONE, Details.NONE))
+                                .saved())
+                        .isTrue();
                 stage.world.runFor(apartNanos);
             }
         }
@@ -96,12 +100,14 @@ class ArchiveScenarioTest {
     void aReaderThatIsRemovedHoldsNothing() {
         Scene scene = Scene.of(1, Map.of("history.retention-ms", "2000"), DAILY);
         scene.archive.kill();
-        ClusterStatus.Reader reader = call(scene.stage, AsyncClient::status).join().getReaders(0);
+        ClusterStatus.Reader reader =
+                call(scene.stage, AsyncClient::status).join().getReaders(0);
         assertThat(reader.getLagMs()).isBetween(1L, 3000L);
         call(scene.stage, client -> client.removeReader(reader.getName())).join();
         scene.move(100, 10, 100 * MILLIS);
 
-        assertThat(call(scene.stage, AsyncClient::status).join().getReadersList()).isEmpty();
+        assertThat(call(scene.stage, AsyncClient::status).join().getReadersList())
+                .isEmpty();
         scene.restartAndJudge(2);
     }
 
@@ -110,7 +116,8 @@ class ArchiveScenarioTest {
     void timesAreRightThoughCausalTimeLeapsWhileTheArchiveIsAway(long seed) {
         Scene scene = Scene.of(seed, Map.of(), DAILY);
         Stage stage = scene.stage;
-        long before = call(stage, client -> client.records(Feed.ofAllLayers())).join().time();
+        long before =
+                call(stage, client -> client.records(Feed.ofAllLayers())).join().time();
         scene.archive.kill();
         scene.move(BIKES, 10, 100 * MILLIS);
         stage.cluster.machines.forEach(machine -> machine.stop(true));
@@ -119,7 +126,11 @@ class ArchiveScenarioTest {
         stage.world.runFor(10 * SECONDS);
         scene.move(BIKES, 10, 100 * MILLIS);
 
-        assertThat(call(stage, client -> client.records(Feed.ofAllLayers())).join().time() - before).isGreaterThan(Duration.ofHours(12).toNanos());
+        assertThat(call(stage, client -> client.records(Feed.ofAllLayers()))
+                                .join()
+                                .time()
+                        - before)
+                .isGreaterThan(Duration.ofHours(12).toNanos());
         scene.restartAndJudge(1);
     }
 
@@ -159,16 +170,24 @@ class ArchiveScenarioTest {
     void anItemHasTheTimeLeftThatItHadAtTheTime() {
         Scene scene = Scene.of(1, Map.of(), DAILY);
         Stage stage = scene.stage;
-        call(stage, client -> client.write(Write.put("brief", "a", 1, 2, new byte[0]).ttl(Duration.ofSeconds(20)))).join();
+        call(
+                        stage,
+                        client -> client.write(
+                                Write.put("brief", "a", 1, 2, new byte[0]).ttl(Duration.ofSeconds(20))))
+                .join();
         long put = scene.wallMillis();
         scene.archive.kill();
         stage.world.runFor(30 * SECONDS);
         scene.archive.start();
         scene.archive.catchUp();
 
-        assertThat(scene.archive.restore(put + 12_000)).filteredOn(item -> item.layer().equals("brief")).singleElement()
-                .satisfies(item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(7), Duration.ofSeconds(10)));
-        assertThat(scene.archive.restore(put + 27_000)).noneMatch(item -> item.layer().equals("brief"));
+        assertThat(scene.archive.restore(put + 12_000))
+                .filteredOn(item -> item.layer().equals("brief"))
+                .singleElement()
+                .satisfies(
+                        item -> assertThat(item.timeLeft()).isBetween(Duration.ofSeconds(7), Duration.ofSeconds(10)));
+        assertThat(scene.archive.restore(put + 27_000))
+                .noneMatch(item -> item.layer().equals("brief"));
     }
 
     @ParameterizedTest
@@ -177,7 +196,8 @@ class ArchiveScenarioTest {
         Scene scene = Scene.of(seed, Map.of(), new Archiver.Schedule(Duration.ofSeconds(2), Duration.ofSeconds(6)));
         scene.move(200, 10, 100 * MILLIS);
 
-        assertThat(scene.wallMillis() - scene.archive.times().span().lowerEndpoint()).isBetween(5500L, 10_000L);
+        assertThat(scene.wallMillis() - scene.archive.times().span().lowerEndpoint())
+                .isBetween(5500L, 10_000L);
         scene.judge(1);
     }
 

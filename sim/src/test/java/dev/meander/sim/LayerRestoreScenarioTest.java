@@ -1,25 +1,26 @@
 package dev.meander.sim;
 
-import dev.meander.client.AsyncClient;
-import java.util.concurrent.CompletableFuture;
-import dev.meander.client.ErrorCode;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import dev.meander.protocol.LayerNames;
-import java.util.List;
-import dev.meander.sim.cluster.Machine;
-import java.util.Map;
-import dev.meander.client.MeanderException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.meander.sim.DropScenarios.call;
 import static dev.meander.sim.DropScenarios.restoreLocker;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.meander.client.AsyncClient;
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.client.Watch;
 import dev.meander.client.Write;
+import dev.meander.protocol.LayerNames;
+import dev.meander.sim.cluster.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The layer of the lockers is being restored, beside that of the bikes. */
 class LayerRestoreScenarioTest {
@@ -34,7 +35,8 @@ class LayerRestoreScenarioTest {
         stage.populate(BIKES);
         long restore = DropScenarios.beginRestore(stage);
         call(stage, client -> client.beginRestore(restore, "lockers")).join();
-        IntStream.range(0, LOCKERS).forEach(number -> restoreLocker(stage, number, restore).join());
+        IntStream.range(0, LOCKERS)
+                .forEach(number -> restoreLocker(stage, number, restore).join());
         stage.split(bike(1).stored().homeKey());
         stage.split(Stage.key(bike(1), stage.town.place()));
         stage.cluster.machines.forEach(machine -> machine.stop(true));
@@ -51,12 +53,15 @@ class LayerRestoreScenarioTest {
         assertRefused(stage, client -> client.watch(Watch.of(ALL)).next());
         assertRefused(stage, client -> client.write(Write.put("lockers", "other", 1, 2, new byte[0])));
         assertRefused(stage, client -> client.dropLayer("lockers"));
-        assertThat(call(stage, client -> client.countRestored("lockers")).join()).isEqualTo(LOCKERS);
+        assertThat(call(stage, client -> client.countRestored("lockers")).join())
+                .isEqualTo(LOCKERS);
 
         stage.put(bike(BIKES), stage.town.place());
         assertThat(call(stage, client -> client.count("bikes")).join()).isEqualTo(BIKES + 1);
-        assertThat(call(stage, client -> client.get("bikes", bike(0).id())).join()).isPresent();
-        assertThat(call(stage, client -> client.export(List.of("bikes")).next()).join()).isPresent();
+        assertThat(call(stage, client -> client.get("bikes", bike(0).id())).join())
+                .isPresent();
+        assertThat(call(stage, client -> client.export(List.of("bikes")).next()).join())
+                .isPresent();
         assertThat(call(stage, AsyncClient::layers).join()).containsOnlyKeys("bikes", LayerNames.RESTORE);
         assertThat(layersFound(stage, ALL.layers("bikes"))).hasSize(BIKES + 1);
         assertThat(layersFound(stage, ALL)).contains("bikes").doesNotContain("lockers");
@@ -69,12 +74,17 @@ class LayerRestoreScenarioTest {
     }
 
     private static void assertRefused(Stage stage, Function<AsyncClient, CompletableFuture<?>> request) {
-        assertThat(call(stage, client -> request.apply(client).thenApply(String::valueOf)).exceptionNow())
+        assertThat(call(stage, client -> request.apply(client).thenApply(String::valueOf))
+                        .exceptionNow())
                 .hasMessageContaining("`meander restore` is complete")
-                .isInstanceOfSatisfying(MeanderException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+                .isInstanceOfSatisfying(
+                        MeanderException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     private static List<String> layersFound(Stage stage, Search search) {
-        return call(stage, client -> client.search(search)).join().hits().stream().map(hit -> hit.item().layer()).toList();
+        return call(stage, client -> client.search(search)).join().hits().stream()
+                .map(hit -> hit.item().layer())
+                .toList();
     }
 }

@@ -1,14 +1,15 @@
 package dev.meander.transfer;
 
-import java.util.Arrays;
-import java.nio.file.Files;
-import com.google.common.hash.Hashing;
-import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A JSON file that holds a body and its checksum, each at a fixed place. */
 public record SealedJson(String member, String what, int newestFormat) {
@@ -34,7 +35,8 @@ public record SealedJson(String member, String what, int newestFormat) {
         JsonNode body = JSON.readTree(bytes).path(member);
         int format = body.path("format").asInt();
         if (format < 1 || format > newestFormat) {
-            throw new IllegalArgumentException(file + " has format " + body.path("format") + ", and this release reads only 1 to " + newestFormat);
+            throw new IllegalArgumentException(
+                    file + " has format " + body.path("format") + ", and this release reads only 1 to " + newestFormat);
         }
         return JSON.treeToValue(body, type);
     }

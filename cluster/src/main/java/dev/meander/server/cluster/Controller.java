@@ -53,7 +53,7 @@ final class Controller {
     private final WritableSurvey writable;
     private final Upgrade upgrade;
     private final AccessKeeper access;
-private final NamedReaders readers;
+    private final NamedReaders readers;
     private long queueEndNanos;
     private boolean loggingImport;
     /** Of the timelines that it makes: the first one's random rise. */
@@ -68,7 +68,7 @@ private final NamedReaders readers;
         writable = new WritableSurvey(host);
         upgrade = new Upgrade(host, roster, this::isDrained);
         access = new AccessKeeper(host, roster);
-readers = new NamedReaders(host);
+        readers = new NamedReaders(host);
         rangeTracker = new RangeTracker(host, policy);
         planning = new Planning(host, policy, roster, rangeTracker, executeHere);
         statuses = new Statuses(host, roster, rangeTracker, planning::settled);
@@ -78,7 +78,7 @@ readers = new NamedReaders(host);
         roster.refresh();
         writable.tick();
         access.tick();
-readers.tick();
+        readers.tick();
         planning.tick();
     }
 
@@ -94,7 +94,7 @@ readers.tick();
             case UPGRADE -> reply.accept(upgrade.answer());
             case ACCESS -> access.answer(request.getAccess(), reply);
             case READER -> readers.answer(request.getReader(), reply);
-case LAYOUT -> layout(request.getLayout(), reply);
+            case LAYOUT -> layout(request.getLayout(), reply);
             case TIMELINE -> timelines(request.getTimeline(), reply);
             case ORDERS, BODY_NOT_SET ->
                 reply.accept(failed(Failure.Code.INVALID, "not a request that the control range knows"));
@@ -154,7 +154,8 @@ case LAYOUT -> layout(request.getLayout(), reply);
                 .addAllLags(host.clusterTime().lags.all())
                 .setEpoch(epoch)
                 .setAccessId(host.accessTable().getId())
-                .setWritable(writable.answer()).addAllReaderTimes(readers.times())
+                .setWritable(writable.answer())
+                .addAllReaderTimes(readers.times())
                 .setImporting(planning.importing())
                 .setCores((float) roster.cores(report.getHardware()))
                 .setMeanWork((float) roster.meanWork())

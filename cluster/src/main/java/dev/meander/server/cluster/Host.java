@@ -1,6 +1,5 @@
 package dev.meander.server.cluster;
 
-import dev.meander.wire.NamedReader;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.Loop;
@@ -14,6 +13,7 @@ import dev.meander.wire.Command;
 import dev.meander.wire.DiskState;
 import dev.meander.wire.ExpectedImport;
 import dev.meander.wire.Hardware;
+import dev.meander.wire.NamedReader;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeHint;
 import dev.meander.wire.RangeLoad;
@@ -122,11 +122,11 @@ public interface Host {
     /** Replicated like the roster. */
     List<Timeline> timelines();
 
-/** Replicated like the roster. */
-Collection<NamedReader> readers();
+    /** Replicated like the roster. */
+    Collection<NamedReader> readers();
 
-/** Has this server keep its history after these times. */
-void holdHistory(List<Long> readerTimes);
+    /** Has this server keep its history after these times. */
+    void holdHistory(List<Long> readerTimes);
 
     /** Logs a command in the control range. {@code applied} is told false when this node will never know. */
     void propose(Command.Builder command, Consumer<Boolean> applied);

@@ -1,19 +1,20 @@
 package dev.meander.server.cluster;
 
-import dev.meander.wire.ClusterStatus;
-import java.util.function.Consumer;
-import dev.meander.wire.ControlReply;
-import java.time.Duration;
-import dev.meander.wire.Failure;
-import java.util.List;
-import dev.meander.wire.NamedReader;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import static dev.meander.server.cluster.Replies.answered;
 import static dev.meander.server.cluster.Replies.failed;
+
 import dev.meander.protocol.Protocol;
+import dev.meander.wire.ClusterStatus;
 import dev.meander.wire.Command;
+import dev.meander.wire.ControlReply;
+import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
+import dev.meander.wire.NamedReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** On the control range's leader: logs how far each named reader has come, and forgets those that have gone. */
 final class NamedReaders {
@@ -42,9 +43,12 @@ final class NamedReaders {
             reply.accept(refusal);
             return;
         }
-        log(reader.toBuilder().setHeardMs(host.clusterTime().millis()), applied -> reply.accept(applied
-                ? answered(ControlReply.newBuilder())
-                : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader")));
+        log(
+                reader.toBuilder().setHeardMs(host.clusterTime().millis()),
+                applied -> reply.accept(
+                        applied
+                                ? answered(ControlReply.newBuilder())
+                                : failed(Failure.Code.UNAVAILABLE, "the control range is changing its leader")));
     }
 
     private @Nullable Message refusal(NamedReader reader) {
@@ -52,13 +56,18 @@ final class NamedReaders {
             return failed(Failure.Code.INVALID, "this needs cluster version 5; run `meander upgrade`");
         }
         if (!NAME.matcher(reader.getName()).matches() || reader.getTime() < 0 || reader.getCompleteUntilMs() < 0) {
-            return failed(Failure.Code.INVALID, "a reader has a name of 1 to 64 letters, digits, dots, - and _, and no time below 0");
+            return failed(
+                    Failure.Code.INVALID,
+                    "a reader has a name of 1 to 64 letters, digits, dots, - and _, and no time below 0");
         }
         if (host.clusterTime().millis() == 0) {
             return failed(Failure.Code.UNAVAILABLE, "the control range has yet to learn the time");
         }
-        if (!reader.getRemove() && host.readers().size() >= MAX_READERS && host.readers().stream().noneMatch(known -> known.getName().equals(reader.getName()))) {
-            return failed(Failure.Code.TOO_LARGE, "a cluster has at most " + MAX_READERS + " readers; see `meander readers`");
+        if (!reader.getRemove()
+                && host.readers().size() >= MAX_READERS
+                && host.readers().stream().noneMatch(known -> known.getName().equals(reader.getName()))) {
+            return failed(
+                    Failure.Code.TOO_LARGE, "a cluster has at most " + MAX_READERS + " readers; see `meander readers`");
         }
         return null;
     }
@@ -82,11 +91,17 @@ final class NamedReaders {
             long until = reader.getCompleteUntilMs();
             long lag = until == 0 ? 0 : Math.max(0, host.loop().wallMicros() / 1000 - until);
             long silent = silentMillis(host, reader);
-            status.addReadersBuilder().setName(reader.getName()).setCompleteUntilMs(until).setLagMs(lag).setSilentMs(silent);
+            status.addReadersBuilder()
+                    .setName(reader.getName())
+                    .setCompleteUntilMs(until)
+                    .setLagMs(lag)
+                    .setSilentMs(silent);
             if (silent > NOTICED_AFTER.toMillis()) {
                 status.addNotices(Problems.problem(
-                        "The reader " + reader.getName() + " has been silent for " + silent / 1000 + " s. The servers keep changes for it while they have room.",
-                        "Start it again. If it is no longer wanted, run `meander readers --remove " + reader.getName() + "`."));
+                        "The reader " + reader.getName() + " has been silent for " + silent / 1000
+                                + " s. The servers keep changes for it while they have room.",
+                        "Start it again. If it is no longer wanted, run `meander readers --remove " + reader.getName()
+                                + "`."));
             } else if (lag > NOTICED_AFTER.toMillis()) {
                 status.addNotices(Problems.problem(
                         "The reader " + reader.getName() + " is " + lag / 1000 + " s behind.",

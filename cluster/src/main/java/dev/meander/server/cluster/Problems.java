@@ -53,7 +53,7 @@ final class Problems {
     private final Set<Long> barriers = new TreeSet<>();
     private final List<Problem> problems = new ArrayList<>();
     private boolean inRestore;
-private String restoreLayer = "";
+    private String restoreLayer = "";
 
     /** {@code disks} is by node id, and may leave out those that are confirmed. */
     Problems(Policy policy, List<ServerState> states, Detours detours, Map<Long, DiskState> disks) {
@@ -132,7 +132,7 @@ private String restoreLayer = "";
             long silenceNanos) {
         RangeDescriptor range = state.range();
         inRestore |= state.load().getInRestore();
-restoreLayer = state.load().getInRestore() ? state.load().getRestoreLayer() : restoreLayer;
+        restoreLayer = state.load().getInRestore() ? state.load().getRestoreLayer() : restoreLayer;
         if (Barriers.isInForce(range)) {
             barriers.add(range.getBarrier().getId());
         }
@@ -258,7 +258,10 @@ restoreLayer = state.load().getInRestore() ? state.load().getRestoreLayer() : re
     private void addRangeProblems(boolean tiled) {
         if (inRestore) {
             problems.add(problem(
-                    restoreLayer.isEmpty() ? "The restore of a backup is unfinished, so reads and writes fail." : "The restore of the layer " + restoreLayer + " is unfinished, so its reads and writes fail.",
+                    restoreLayer.isEmpty()
+                            ? "The restore of a backup is unfinished, so reads and writes fail."
+                            : "The restore of the layer " + restoreLayer
+                                    + " is unfinished, so its reads and writes fail.",
                     "If none is running, run the same `meander restore` again. To give it up, run `meander drop "
                             + LayerNames.RESTORE + "`, and then drop the layers that it has loaded."));
         }

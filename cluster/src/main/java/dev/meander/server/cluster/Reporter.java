@@ -165,7 +165,7 @@ final class Reporter {
         host.setCores(reply.getCores());
         host.learn(reply.getWritable());
         access.heard(reply);
-host.holdHistory(reply.getReaderTimesList());
+        host.holdHistory(reply.getReaderTimesList());
         if (reply.hasServer()) {
             host.map().learn(reply.getServer());
         }

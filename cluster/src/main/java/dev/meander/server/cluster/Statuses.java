@@ -94,7 +94,8 @@ final class Statuses {
     }
 
     private void publish(ClusterStatus fresh) {
-        status = NamedReaders.describe(host, fresh.toBuilder().addAllNotices(AccessKeeper.notices(host))).build();
+        status = NamedReaders.describe(host, fresh.toBuilder().addAllNotices(AccessKeeper.notices(host)))
+                .build();
         expiresNanos = host.loop().nanos() + fresh.getRangeCount() * REUSE_NANOS_PER_RANGE;
         List<Runnable> answers = List.copyOf(waiting);
         waiting.clear();

@@ -1,7 +1,5 @@
 package dev.meander.server.control;
 
-import dev.meander.wire.NamedReader;
-import java.util.TreeMap;
 import dev.meander.geo.Key;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.server.range.history.Lineage;
@@ -11,12 +9,14 @@ import dev.meander.wire.AccessTable;
 import dev.meander.wire.ClockLead;
 import dev.meander.wire.Command;
 import dev.meander.wire.ExpectedImport;
+import dev.meander.wire.NamedReader;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.Server;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class ControlState implements RangeState {
     private ClockLead clockLead;
     private Lineage lineage;
     private AccessTable access;
-private final Map<String, NamedReader> readers = new TreeMap<>();
+    private final Map<String, NamedReader> readers = new TreeMap<>();
 
     public ControlState(RangeMeta meta, ClusterMap map) {
         this.map = map;
@@ -39,7 +39,7 @@ private final Map<String, NamedReader> readers = new TreeMap<>();
         access = meta.getAccess();
         lineage = new Lineage(meta.getTimelinesList());
         meta.getReadersList().forEach(reader -> readers.put(reader.getName(), reader));
-meta.getRosterList().forEach(this::put);
+        meta.getRosterList().forEach(this::put);
     }
 
     public Collection<Server> roster() {
@@ -58,9 +58,11 @@ meta.getRosterList().forEach(this::put);
         return access;
     }
 
-    public Collection<NamedReader> readers() { return readers.values(); }
+    public Collection<NamedReader> readers() {
+        return readers.values();
+    }
 
-public Lineage lineage() {
+    public Lineage lineage() {
         return lineage;
     }
 
@@ -70,8 +72,10 @@ public Lineage lineage() {
             clockLead = command.getClockLead();
         } else if (command.hasAccess()) {
             access = command.getAccess().getReplaces() == access.getId() ? command.getAccess() : access;
-        } else if (command.hasReader()) { NamedReader reader = command.getReader(); readers.compute(reader.getName(), (_, _) -> reader.getRemove() ? null : reader);
-} else if (command.hasTimeline()) {
+        } else if (command.hasReader()) {
+            NamedReader reader = command.getReader();
+            readers.compute(reader.getName(), (_, _) -> reader.getRemove() ? null : reader);
+        } else if (command.hasTimeline()) {
             lineage = lineage.reaching(command.getTimeline());
         } else if (!command.hasExpect()) {
             enroll(command.getEnroll());
@@ -101,7 +105,8 @@ public Lineage lineage() {
     public RangeMeta meta() {
         RangeMeta.Builder meta = RangeMeta.newBuilder()
                 .addAllRoster(roster.values())
-                .setExpected(expected).addAllReaders(readers.values())
+                .setExpected(expected)
+                .addAllReaders(readers.values())
                 .addAllTimelines(lineage.timelines());
         if (access.getId() != 0) {
             meta.setAccess(access);

@@ -91,7 +91,9 @@ public final class Metrics {
         if (status != null && status.getCurrent()) {
             addTotals(all, status);
             addNodes(all, status);
-            addRanges(all, status); addReaders(all, status); }
+            addRanges(all, status);
+            addReaders(all, status);
+        }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
@@ -123,12 +125,17 @@ public final class Metrics {
     }
 
     private static void addReaders(List<MetricSnapshot> all, ClusterStatus status) {
- Family<ClusterStatus.Reader> readers = new Family<>("reader", status.getReadersList(), reader -> Labels.of("reader", reader.getName()));
- all.add(readers.gauge("lag_seconds", "Since the last time that it has whole; infinite while it has none", reader -> reader.getCompleteUntilMs() == 0 ? Double.POSITIVE_INFINITY : reader.getLagMs() / 1e3));
- all.add(readers.gauge("silent_seconds", "Since the cluster last heard from it", reader -> reader.getSilentMs() / 1e3));
-}
+        Family<ClusterStatus.Reader> readers =
+                new Family<>("reader", status.getReadersList(), reader -> Labels.of("reader", reader.getName()));
+        all.add(readers.gauge(
+                "lag_seconds",
+                "Since the last time that it has whole; infinite while it has none",
+                reader -> reader.getCompleteUntilMs() == 0 ? Double.POSITIVE_INFINITY : reader.getLagMs() / 1e3));
+        all.add(readers.gauge(
+                "silent_seconds", "Since the cluster last heard from it", reader -> reader.getSilentMs() / 1e3));
+    }
 
-private static void addNodes(List<MetricSnapshot> all, ClusterStatus status) {
+    private static void addNodes(List<MetricSnapshot> all, ClusterStatus status) {
         Family<ClusterStatus.Node> nodes = new Family<>(
                 "node", status.getNodesList(), node -> Labels.of("node", node.getName(), "zone", node.getZone()));
         all.add(nodes.gauge(

@@ -1,21 +1,22 @@
 package dev.meander.gateway.json;
 
-import java.util.Locale;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeFormatter;
 import dev.meander.client.ChangePage;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.gateway.common.Bytes;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
 
 /** Encodes the change feed. */
 public final class ChangesJson {
     private static final ItemsJson.Style WHOLE = new ItemsJson.Style(false, true, true);
 
     /** Of one length, so that times sort as texts. */
-private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter TIME =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-private final Bytes out;
+    private final Bytes out;
     private final ItemsJson items;
     private boolean anyListed;
 
@@ -44,7 +45,7 @@ private final Bytes out;
 
     public void add(ItemChange change) {
         Strings.add(out.add("{\"op\":"), change.op().label());
-out.add(",\"time\":\"").add(TIME.format(change.time())).add('"');
+        out.add(",\"time\":\"").add(TIME.format(change.time())).add('"');
         Item item = change.item();
         if (item != null) {
             // The item's members go on in this object.

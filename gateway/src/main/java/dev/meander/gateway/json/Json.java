@@ -1,6 +1,5 @@
 package dev.meander.gateway.json;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.Explain;
@@ -14,6 +13,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.ClusterStatus;
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -87,9 +87,11 @@ public final class Json {
                         .writeNumberProperty("count", layer.getValue().longValue())));
     }
 
-    public static byte[] readers(ClusterStatus status) { return object(json -> objects(json, "readers", status.getReadersList(), reader -> reader(json, reader))); }
+    public static byte[] readers(ClusterStatus status) {
+        return object(json -> objects(json, "readers", status.getReadersList(), reader -> reader(json, reader)));
+    }
 
-public static byte[] policy(boolean protects) {
+    public static byte[] policy(boolean protects) {
         return object(json -> json.writeBooleanProperty("protected", protects));
     }
 
@@ -121,7 +123,7 @@ public static byte[] policy(boolean protects) {
                     .writeStringProperty("cluster_id", Long.toHexString(status.getCluster()))
                     .writeNumberProperty("cluster_version", status.getClusterVersion());
             objects(json, "readers", status.getReadersList(), reader -> reader(json, reader));
-objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
+            objects(json, "problems", status.getProblemsList(), problem -> problem(json, problem));
             objects(json, "notices", status.getNoticesList(), notice -> problem(json, notice));
         });
     }
@@ -224,16 +226,19 @@ objects(json, "problems", status.getProblemsList(), problem -> problem(json, pro
     }
 
     private static void reader(JsonGenerator json, ClusterStatus.Reader reader) {
- json.writeStringProperty("name", reader.getName());
- if (reader.getCompleteUntilMs() == 0) {
-   json.writeNullProperty("complete_until").writeNullProperty("lag_s");
- } else {
-   json.writeStringProperty("complete_until", Instant.ofEpochMilli(reader.getCompleteUntilMs()).toString()).writeNumberProperty("lag_s", reader.getLagMs() / 1e3);
- }
- json.writeNumberProperty("silent_s", reader.getSilentMs() / 1e3);
-}
+        json.writeStringProperty("name", reader.getName());
+        if (reader.getCompleteUntilMs() == 0) {
+            json.writeNullProperty("complete_until").writeNullProperty("lag_s");
+        } else {
+            json.writeStringProperty(
+                            "complete_until",
+                            Instant.ofEpochMilli(reader.getCompleteUntilMs()).toString())
+                    .writeNumberProperty("lag_s", reader.getLagMs() / 1e3);
+        }
+        json.writeNumberProperty("silent_s", reader.getSilentMs() / 1e3);
+    }
 
-private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
+    private static <T> void objects(JsonGenerator json, String name, List<T> values, Consumer<T> fields) {
         json.writeArrayPropertyStart(name);
         for (T value : values) {
             json.writeStartObject();

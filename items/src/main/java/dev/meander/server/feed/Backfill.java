@@ -1,6 +1,5 @@
 package dev.meander.server.feed;
 
-import dev.meander.protocol.Protocol;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -9,6 +8,7 @@ import com.google.common.collect.Sets;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Services;
@@ -177,7 +177,8 @@ final class Backfill {
         HistoryRequest.Builder request = HistoryRequest.newBuilder()
                 .setPast(true)
                 .setThinned(layers == 0)
-                .setDepartures(true).setDropTimes(services.version().current() >= Protocol.SINCE_0_7)
+                .setDepartures(true)
+                .setDropTimes(services.version().current() >= Protocol.SINCE_0_7)
                 .setHomes(Wire.of(Span.HOMES))
                 .setAfter(asked.getFirst().after())
                 .setUntil(asked.stream()

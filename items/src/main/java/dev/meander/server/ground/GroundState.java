@@ -629,7 +629,9 @@ public final class GroundState implements RangeState {
     }
 
     @Override
-    public RestoreFence restoreFence() { return fence; }
+    public RestoreFence restoreFence() {
+        return fence;
+    }
 
     @Override
     public long items() {

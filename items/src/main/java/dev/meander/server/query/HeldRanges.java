@@ -1,6 +1,5 @@
 package dev.meander.server.query;
 
-import dev.meander.server.range.state.RestoreFence;
 import com.google.common.primitives.Longs;
 import dev.meander.geo.Span;
 import dev.meander.protocol.CausalClock;
@@ -10,6 +9,7 @@ import dev.meander.server.base.SharedLock;
 import dev.meander.server.base.WitnessTokens;
 import dev.meander.server.ground.GroundState;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.RestoreFence;
 import dev.meander.wire.Members;
 import dev.meander.wire.QueryReply;
 import java.util.ArrayList;
@@ -135,7 +135,16 @@ final class HeldRanges implements AutoCloseable {
     }
 
     /** That of a range which a restore has closed to any of these layers. No layers means all. */
-@Nullable RestoreFence fenceAgainst(List<String> layers) { for (int i = 0; i < held.size(); i++) { RestoreFence fence = held.get(i).state().restoreFence(); if (fence.closesAny(layers)) { return fence; } } return null; }
+    @Nullable
+    RestoreFence fenceAgainst(List<String> layers) {
+        for (int i = 0; i < held.size(); i++) {
+            RestoreFence fence = held.get(i).state().restoreFence();
+            if (fence.closesAny(layers)) {
+                return fence;
+            }
+        }
+        return null;
+    }
 
     List<Replica> held() {
         return held;

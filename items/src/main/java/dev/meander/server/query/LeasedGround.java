@@ -75,9 +75,7 @@ final class LeasedGround implements Ground {
         }
     }
 
-    
-
-/** Whether it left out ground that it can give to a later request. */
+    /** Whether it left out ground that it can give to a later request. */
     boolean hasLeftSomeOut() {
         return metFurtherRange || stop != null;
     }
@@ -205,7 +203,10 @@ final class LeasedGround implements Ground {
                     if (state != null) {
                         pieces += state.resident() ? 0 : 1;
                         Part part = state.partAt(Key.max(from, replica.span().start()));
-                        Part given = new Part(part.span().intersect(span), part.index(), state.restoreFence().onlyLayer());
+                        Part given = new Part(
+                                part.span().intersect(span),
+                                part.index(),
+                                state.restoreFence().onlyLayer());
                         if (shown != null) {
                             shown.add(given, replica.span().intersect(span));
                         }

@@ -8,7 +8,6 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
-import dev.meander.server.range.state.RestoreFence;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.ScanRequest;
@@ -100,7 +99,8 @@ public final class ScanService {
             return;
         }
         if (first && replica.state().restoreFence().closesAny(request.getLayersList())) {
-            reply.accept(Message.newBuilder().setFailure(replica.state().restoreFence().noReads()));
+            reply.accept(Message.newBuilder()
+                    .setFailure(replica.state().restoreFence().noReads()));
             return;
         }
         long index = first ? replica.applied() : request.getIndex();

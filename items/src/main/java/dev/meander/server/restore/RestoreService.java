@@ -1,11 +1,11 @@
 package dev.meander.server.restore;
 
-import dev.meander.protocol.ItemName;
 import com.google.common.base.Utf8;
-import dev.meander.protocol.Protocol;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Services;
 import dev.meander.server.range.Replicas;
@@ -50,7 +50,8 @@ public record RestoreService(Services services, Replicas replicas) {
             }
         };
         Command command = Command.newBuilder()
-                .setRestore(RestoreStep.newBuilder().setBegun(request.getNumber()).setLayer(request.getLayer()))
+                .setRestore(
+                        RestoreStep.newBuilder().setBegun(request.getNumber()).setLayer(request.getLayer()))
                 .build();
         if (leader == null || obstacle != null || !leader.propose(command, complete, lost)) {
             lost.run();
@@ -60,20 +61,24 @@ public record RestoreService(Services services, Replicas replicas) {
     /** No drop begins from now on, but an earlier one may have yet to cut. */
     private static boolean isDropping(Replica replica, String onlyLayer) {
         return replica.state().meta().getCutsList().stream()
-                .anyMatch(cut ->
-                        cut.getCleared() == 0 && (onlyLayer.isEmpty() || onlyLayer.equals(cut.getDrop().getLayer())) && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
+                .anyMatch(cut -> cut.getCleared() == 0
+                        && (onlyLayer.isEmpty()
+                                || onlyLayer.equals(cut.getDrop().getLayer()))
+                        && !cut.getDrop().getLayer().equals(LayerNames.RESTORE));
     }
 
     private @Nullable Failure whyUnfit(Key key, BeginRestore request) {
         if (!Span.GROUND.contains(key) && !Span.HOMES.contains(key)) {
             return Wire.failure(Failure.Code.INVALID, "a restore begins on the ground and in the homes");
         }
-        if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES || request.getLayer().equals(LayerNames.RESTORE)) {
- return Wire.failure(Failure.Code.INVALID, "no restore can be of this layer");
-}
-if (!request.getLayer().isEmpty() && services.version().current() < Protocol.SINCE_0_7) {
- return Wire.failure(Failure.Code.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
-}
-return RestoreFence.whyUnfit(request.getNumber(), services);
+        if (Utf8.encodedLength(request.getLayer()) > ItemName.MAX_LAYER_BYTES
+                || request.getLayer().equals(LayerNames.RESTORE)) {
+            return Wire.failure(Failure.Code.INVALID, "no restore can be of this layer");
+        }
+        if (!request.getLayer().isEmpty() && services.version().current() < Protocol.SINCE_0_7) {
+            return Wire.failure(
+                    Failure.Code.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
+        }
+        return RestoreFence.whyUnfit(request.getNumber(), services);
     }
 }

@@ -220,7 +220,8 @@ final class LeaderRequests {
             if (replica.kind() == RangeKind.GROUND) {
                 // What the ground is told of restores stays true, so it may come from a run that has been overtaken.
                 RestoreStep.Builder known = RestoreStep.newBuilder()
-                        .setBegun(request.getMend().getRestoreOpen()).setLayer(request.getMend().getRestoreLayer())
+                        .setBegun(request.getMend().getRestoreOpen())
+                        .setLayer(request.getMend().getRestoreLayer())
                         .setEnded(request.getMend().getRestoreEnded());
                 propose(Command.newBuilder().setRestore(known), _ -> {});
             } else if (replica.kind() != RangeKind.HOME) {

@@ -37,7 +37,12 @@ public enum Setting {
             "keys.retention-ms", 600_000, 1000, 604_800_000, "How long request keys are remembered, at least"),
     HISTORY_RETENTION_MS("history.retention-ms", 3_600_000, 1000, 604_800_000, "How long changes are kept for feeds"),
     HISTORY_MB("history.mb", 1024, 1, 1 << 14, "The most that those changes may take of one server's disk"),
-HISTORY_HELD_MB("history.held-mb", 16_384, 1, 1 << 16, "Likewise while an archive has yet to read them; they also take at most a quarter of the room that items leave"),
+    HISTORY_HELD_MB(
+            "history.held-mb",
+            16_384,
+            1,
+            1 << 16,
+            "Likewise while an archive has yet to read them; they also take at most a quarter of the room that items leave"),
     PACE_MICROS(
             "replication.pace-us",
             2000,

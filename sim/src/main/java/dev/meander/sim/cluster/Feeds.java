@@ -1,11 +1,5 @@
 package dev.meander.sim.cluster;
 
-import dev.meander.transfer.archive.Archiver;
-import dev.meander.sim.load.Archivist;
-import dev.meander.sim.world.Computer;
-import java.time.Duration;
-import java.util.stream.LongStream;
-import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Hit;
@@ -19,17 +13,23 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Read;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Watching;
+import dev.meander.sim.load.Archivist;
 import dev.meander.sim.load.Follower;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.Town;
 import dev.meander.sim.load.Watcher;
+import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
+import dev.meander.transfer.archive.Archiver;
 import dev.meander.wire.Server;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class Feeds {
     private final List<Watcher> watchers = new ArrayList<>();
 
     private @Nullable Archivist archive;
-private List<List<Clause>> conditions =
+    private List<List<Clause>> conditions =
             List.of(List.of(), List.of(new Clause("n", ">", 1.0)), List.of(new Clause("s", Clause.IS_NULL, "")));
 
     public Feeds(SimCluster cluster) {
@@ -74,20 +74,25 @@ private List<List<Clause>> conditions =
     }
 
     /** An archive of the cluster, through these clients, that has yet to be started. */
-public static Archivist archivist(SimCluster cluster, List<SimClient> clients, int shares, Archiver.Schedule schedule) {
- Supplier<LongStream> clocks = () -> Stream.concat(cluster.machines.stream().map(machine -> machine.computer), clients.stream().map(client -> client.computer)).mapToLong(Computer::wallMicros);
- return new Archivist(cluster.world, cluster.history, clients, clocks, shares, schedule);
-}
+    public static Archivist archivist(
+            SimCluster cluster, List<SimClient> clients, int shares, Archiver.Schedule schedule) {
+        Supplier<LongStream> clocks = () -> Stream.concat(
+                        cluster.machines.stream().map(machine -> machine.computer),
+                        clients.stream().map(client -> client.computer))
+                .mapToLong(Computer::wallMicros);
+        return new Archivist(cluster.world, cluster.history, clients, clocks, shares, schedule);
+    }
 
-/** It begins at any time within so long. */
-public void startArchive(long withinNanos) {
- Archiver.Schedule schedule = new Archiver.Schedule(Duration.ofSeconds(world.pick(List.of(1, 5, 3600))), Duration.ofSeconds(world.pick(List.of(10, 3600))));
- archive = archivist(cluster, List.copyOf(cluster.clients), world.pick(List.of(1, 1, 2)), schedule);
- archive.crashWith(world.pick(List.of(0.0, 0.01, 0.1)));
- world.after(world.between(1, withinNanos), archive::start);
-}
+    /** It begins at any time within so long. */
+    public void startArchive(long withinNanos) {
+        Archiver.Schedule schedule = new Archiver.Schedule(
+                Duration.ofSeconds(world.pick(List.of(1, 5, 3600))), Duration.ofSeconds(world.pick(List.of(10, 3600))));
+        archive = archivist(cluster, List.copyOf(cluster.clients), world.pick(List.of(1, 1, 2)), schedule);
+        archive.crashWith(world.pick(List.of(0.0, 0.01, 0.1)));
+        world.after(world.between(1, withinNanos), archive::start);
+    }
 
-private Watching.Terms watchOf(List<Town> towns, List<String> layers) {
+    private Watching.Terms watchOf(List<Town> towns, List<String> layers) {
         List<Area> areas = Stream.generate(() -> world.pick(towns))
                 .map(town -> world.chance(0.6) ? town.circle() : town.shape())
                 .limit(world.between(1, 8))
@@ -114,14 +119,16 @@ private Watching.Terms watchOf(List<Town> towns, List<String> layers) {
 
     /** Each must get the rest of its changes, and those must leave the items that an export gives. */
     public void finish() {
-if (archive != null) {
- archive.catchUp();
- archive.kill();
- archive.judge(12);
- for (String note : archive.notes()) {
-   if (note.startsWith("The changes have a gap") && !isExplained(note)) { throw new Violation("liveness", "the archive says: " + note + cluster.describe()); }
- }
-}
+        if (archive != null) {
+            archive.catchUp();
+            archive.kill();
+            archive.judge(12);
+            for (String note : archive.notes()) {
+                if (note.startsWith("The changes have a gap") && !isExplained(note)) {
+                    throw new Violation("liveness", "the archive says: " + note + cluster.describe());
+                }
+            }
+        }
         for (Follower follower : followers) {
             MeanderException error = follower.catchUp();
             if (error == null) {

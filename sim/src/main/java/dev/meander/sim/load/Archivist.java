@@ -1,32 +1,32 @@
 package dev.meander.sim.load;
 
-import dev.meander.transfer.archive.Archiver;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.meander.transfer.archive.Catalog;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.meander.transfer.stream.PatientCalls;
-import com.google.common.collect.RangeSet;
-import dev.meander.client.RecordPage;
-import java.util.function.Supplier;
-import dev.meander.transfer.archive.Survivors;
-import com.google.common.collect.TreeRangeSet;
-import dev.meander.sim.world.Violation;
-import dev.meander.sim.world.World;
-import java.util.LongSummaryStatistics;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
+
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.meander.client.Hit;
+import dev.meander.client.Item;
+import dev.meander.client.RecordPage;
 import dev.meander.sim.check.History;
 import dev.meander.sim.check.Read;
-import dev.meander.client.Item;
-import dev.meander.client.Hit;
-import dev.meander.transfer.backup.Share;
+import dev.meander.sim.world.Violation;
+import dev.meander.sim.world.World;
+import dev.meander.transfer.archive.Archiver;
+import dev.meander.transfer.archive.Catalog;
 import dev.meander.transfer.archive.Replay;
-
+import dev.meander.transfer.archive.Survivors;
+import dev.meander.transfer.backup.Share;
+import dev.meander.transfer.stream.PatientCalls;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Runs an archive, whose shares crash and come back through any client. What it would restore for a time enters the history as an export
@@ -53,14 +53,21 @@ public final class Archivist {
     private double crashChance;
 
     /** @param wallClocks those of all servers and clients, in microseconds */
-    public Archivist(World world, History history, List<SimClient> clients, Supplier<LongStream> wallClocks, int shareCount, Archiver.Schedule schedule) {
+    public Archivist(
+            World world,
+            History history,
+            List<SimClient> clients,
+            Supplier<LongStream> wallClocks,
+            int shareCount,
+            Archiver.Schedule schedule) {
         this.world = world;
         this.history = history;
         this.clients = clients;
         this.wallClocks = wallClocks;
         this.schedule = schedule;
         for (int number = 1; number <= shareCount; number++) {
-            shares.add(new MemoryShelf(Catalog.empty("simulated", new Share(number, shareCount)), () -> world.chance(crashChance)));
+            shares.add(new MemoryShelf(
+                    Catalog.empty("simulated", new Share(number, shareCount)), () -> world.chance(crashChance)));
         }
         readClocks();
     }
@@ -96,7 +103,9 @@ public final class Archivist {
                 world.count("archive.crashes");
                 world.after(world.between(MILLIS, 3 * SECONDS), () -> start(shelf));
             } else if (failure != null) {
-                world.after(1, () -> { throw new IllegalStateException("the archive has ended", failure); });
+                world.after(1, () -> {
+                    throw new IllegalStateException("the archive has ended", failure);
+                });
             }
         });
         new Archiver(calls, through.client, shelf, schedule).start(false);
@@ -118,10 +127,13 @@ public final class Archivist {
     public void catchUp() {
         crashChance = 0;
         world.runFor(4 * SECONDS);
-        List<Long> before = shares.stream().map(share -> share.catalog().head().untilMillis()).toList();
+        List<Long> before = shares.stream()
+                .map(share -> share.catalog().head().untilMillis())
+                .toList();
         BooleanSupplier done = () -> IntStream.range(0, shares.size()).allMatch(i -> {
             Catalog catalog = shares.get(i).catalog();
-            return catalog.head().untilMillis() != before.get(i) && catalog.times().contains(catalog.head().untilMillis());
+            return catalog.head().untilMillis() != before.get(i)
+                    && catalog.times().contains(catalog.head().untilMillis());
         });
         if (!world.runUntil(done, 120 * SECONDS)) {
             throw new Violation("liveness", "the archive does not catch up: " + notes);
@@ -149,9 +161,17 @@ public final class Archivist {
         }
         long begin = Math.clamp(wallMillis * MILLIS - leads.getMax() - SLACK_NANOS, 0, world.now());
         long end = Math.clamp(wallMillis * MILLIS - leads.getMin() + SLACK_NANOS, begin, world.now());
-        world.count(end - begin <= 2 * SECONDS ? "archive.restores-within-a-second" : "archive.restores-by-wrong-clocks");
+        world.count(
+                end - begin <= 2 * SECONDS ? "archive.restores-within-a-second" : "archive.restores-by-wrong-clocks");
         List<Hit> hits = items.stream().map(item -> new Hit(item, Double.NaN)).toList();
-        history.add(new Read(Read.Question.export(List.of()), "the archive as of " + wallMillis, begin, end, hits, hits.size(), true));
+        history.add(new Read(
+                Read.Question.export(List.of()),
+                "the archive as of " + wallMillis,
+                begin,
+                end,
+                hits,
+                hits.size(),
+                true));
         return items;
     }
 }

@@ -1,16 +1,17 @@
 package dev.meander.sim.load;
 
-import java.util.function.BooleanSupplier;
+import static java.util.Objects.requireNonNull;
+
+import dev.meander.transfer.archive.Base;
 import dev.meander.transfer.archive.Catalog;
+import dev.meander.transfer.archive.Frame;
+import dev.meander.transfer.archive.Shelf;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Predicate;
-import dev.meander.transfer.archive.Shelf;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import dev.meander.transfer.archive.Frame;
-import dev.meander.transfer.archive.Base;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** An archive's files, in memory. */
 final class MemoryShelf implements Shelf {
@@ -46,9 +47,13 @@ final class MemoryShelf implements Shelf {
             throw new Crash();
         }
         catalog = next;
-        series.keySet().removeIf(name -> !name.equals(Catalog.CHANGES) && next.bases().stream().map(Base::series).noneMatch(name::equals));
+        series.keySet()
+                .removeIf(name -> !name.equals(Catalog.CHANGES)
+                        && next.bases().stream().map(Base::series).noneMatch(name::equals));
         if (!next.bases().isEmpty()) {
-            series.getOrDefault(Catalog.CHANGES, new TreeMap<>()).headMap(next.bases().getFirst().changesFrom()).clear();
+            series.getOrDefault(Catalog.CHANGES, new TreeMap<>())
+                    .headMap(next.bases().getFirst().changesFrom())
+                    .clear();
         }
     }
 

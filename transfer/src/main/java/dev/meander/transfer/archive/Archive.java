@@ -1,24 +1,25 @@
 package dev.meander.transfer.archive;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.transfer.backup.Share;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import com.google.common.collect.RangeSet;
 import java.util.stream.Stream;
-import com.google.common.collect.TreeRangeSet;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.base.Joiner;
-import java.time.temporal.ChronoUnit;
-import dev.meander.transfer.backup.Share;
-import com.google.common.collect.Range;
+import org.jspecify.annotations.Nullable;
 
 /** All shares of an archive, as they were when it was opened. One share lies in the folder itself, and several in folders such as {@code 2-of-4}. */
 public final class Archive {
@@ -26,7 +27,7 @@ public final class Archive {
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-/** Times that can be restored, both included. */
+    /** Times that can be restored, both included. */
     public record Period(Instant from, Instant until) {
         @Override
         public String toString() {
@@ -52,32 +53,39 @@ public final class Archive {
             }
             shares.add(ShareFolder.forReading(folderOf(dir, share)));
             if (!shares.getLast().catalog().share().equals(share)) {
-                throw new IllegalArgumentException(catalog + " is the catalog of share " + shares.getLast().catalog().share());
+                throw new IllegalArgumentException(catalog + " is the catalog of share "
+                        + shares.getLast().catalog().share());
             }
         }
-        if (catalogs().mapToLong(Catalog::cluster).filter(cluster -> cluster != 0).distinct().count() > 1) {
+        if (catalogs()
+                        .mapToLong(Catalog::cluster)
+                        .filter(cluster -> cluster != 0)
+                        .distinct()
+                        .count()
+                > 1) {
             throw new IllegalArgumentException("the shares in " + dir + " are of different clusters");
         }
     }
 
     /** Gives an archive that is being written a moment to reach a time that has only just passed. */
-public static Archive awaiting(Path dir, Instant time) throws IOException {
- Archive archive = new Archive(dir);
- while (archive.latest().isBefore(time) && Duration.between(time, Instant.now()).abs().compareTo(PATIENCE) < 0) {
-   Uninterruptibles.sleepUninterruptibly(PATIENCE.dividedBy(30));
-   archive = new Archive(dir);
- }
- return archive;
-}
+    public static Archive awaiting(Path dir, Instant time) throws IOException {
+        Archive archive = new Archive(dir);
+        while (archive.latest().isBefore(time)
+                && Duration.between(time, Instant.now()).abs().compareTo(PATIENCE) < 0) {
+            Uninterruptibles.sleepUninterruptibly(PATIENCE.dividedBy(30));
+            archive = new Archive(dir);
+        }
+        return archive;
+    }
 
-/** @throws IllegalArgumentException if no time can be restored yet */
-public Instant latest() {
- List<Period> periods = periods();
- checkArgument(!periods.isEmpty(), "%s has no whole base yet, so no time can be restored", dir);
- return periods.getLast().until;
-}
+    /** @throws IllegalArgumentException if no time can be restored yet */
+    public Instant latest() {
+        List<Period> periods = periods();
+        checkArgument(!periods.isEmpty(), "%s has no whole base yet, so no time can be restored", dir);
+        return periods.getLast().until;
+    }
 
-public static boolean isIn(Path dir) throws IOException {
+    public static boolean isIn(Path dir) throws IOException {
         return sharesIn(dir) > 0 || Files.isDirectory(dir.resolve(Catalog.CHANGES));
     }
 
@@ -85,12 +93,14 @@ public static boolean isIn(Path dir) throws IOException {
     public static ShareFolder write(Path dir, Share share) throws IOException {
         int count = sharesIn(dir);
         if (count != 0 && count != share.of()) {
-            throw new IllegalArgumentException(dir + " holds an archive whose shares are of " + count + ", not " + share.of());
+            throw new IllegalArgumentException(
+                    dir + " holds an archive whose shares are of " + count + ", not " + share.of());
         }
         ShareFolder folder = ShareFolder.forWriting(folderOf(dir, share), share);
         if (!folder.catalog().share().equals(share)) {
             folder.close();
-            throw new IllegalArgumentException(folderOf(dir, share) + " holds share " + folder.catalog().share());
+            throw new IllegalArgumentException(
+                    folderOf(dir, share) + " holds share " + folder.catalog().share());
         }
         return folder;
     }
@@ -114,7 +124,8 @@ public static boolean isIn(Path dir) throws IOException {
         RangeSet<Long> common = TreeRangeSet.create(List.of(Range.all()));
         catalogs().forEach(catalog -> common.removeAll(catalog.times().complement()));
         return common.asRanges().stream()
-                .map(times -> new Period(Instant.ofEpochMilli(times.lowerEndpoint()), Instant.ofEpochMilli(times.upperEndpoint())))
+                .map(times -> new Period(
+                        Instant.ofEpochMilli(times.lowerEndpoint()), Instant.ofEpochMilli(times.upperEndpoint())))
                 .toList();
     }
 
@@ -124,7 +135,11 @@ public static boolean isIn(Path dir) throws IOException {
     }
 
     public long bytes() {
-        return catalogs().mapToLong(catalog -> catalog.head().bytes() - catalog.changesFrom() + catalog.bases().stream().mapToLong(Base::bytes).sum()).sum();
+        return catalogs()
+                .mapToLong(catalog -> catalog.head().bytes()
+                        - catalog.changesFrom()
+                        + catalog.bases().stream().mapToLong(Base::bytes).sum())
+                .sum();
     }
 
     /** Reads all of it, and names the files that are not whole. */
@@ -146,9 +161,13 @@ public static boolean isIn(Path dir) throws IOException {
         List<Period> periods = periods();
         if (periods.stream().allMatch(period -> millis.isBefore(period.from) || millis.isAfter(period.until))) {
             throw new IllegalArgumentException(dir + " cannot give the state at " + time + ". It has "
-                    + (periods.isEmpty() ? "no whole base yet" : "the times " + Joiner.on(", and ").join(periods)));
+                    + (periods.isEmpty()
+                            ? "no whole base yet"
+                            : "the times " + Joiner.on(", and ").join(periods)));
         }
-        List<Replay> replays = shares.stream().map(share -> new Replay(share, millis.toEpochMilli())).toList();
+        List<Replay> replays = shares.stream()
+                .map(share -> new Replay(share, millis.toEpochMilli()))
+                .toList();
         return new Moment(catalogs().map(Catalog::id).toList(), replays, millis, layer, scratch);
     }
 

@@ -1,15 +1,15 @@
 package dev.meander.transfer.archive;
 
+import com.google.common.collect.RangeSet;
 import dev.meander.client.AsyncClient;
-import java.util.function.Consumer;
+import dev.meander.client.Feed;
+import dev.meander.client.RecordPage;
+import dev.meander.transfer.stream.Batch;
+import dev.meander.transfer.stream.PatientCalls;
+import dev.meander.transfer.stream.StreamReader;
 import java.time.Duration;
 import java.time.Instant;
-import dev.meander.transfer.stream.PatientCalls;
-import com.google.common.collect.RangeSet;
-import dev.meander.client.RecordPage;
-import dev.meander.transfer.stream.StreamReader;
-import dev.meander.client.Feed;
-import dev.meander.transfer.stream.Batch;
+import java.util.function.Consumer;
 
 /** Keeps one share of an archive up to date: appends the stream, reads a new base when one is due, and prunes. For one loop. */
 public final class Archiver implements StreamReader.Sink {
@@ -23,9 +23,9 @@ public final class Archiver implements StreamReader.Sink {
     private static final long LEAP_NANOS = Duration.ofHours(6).toNanos();
 
     /** A wall clock may be set back by so much, and the times stay within what a restore promises. */
-private static final long CLOCK_STEP_MILLIS = 500;
+    private static final long CLOCK_STEP_MILLIS = 500;
 
-/**
+    /**
      * @param baseEvery from the end of one base to the start of the next
      * @param keep how far back times can be restored, at least
      */
@@ -39,8 +39,8 @@ private static final long CLOCK_STEP_MILLIS = 500;
     private Catalog catalog;
     private boolean baseWanted;
 
-/** As of the last batch. */
-private long clusterMillis;
+    /** As of the last batch. */
+    private long clusterMillis;
 
     /** Whether a call for a base is under way. */
     private boolean reading;
@@ -54,7 +54,9 @@ private long clusterMillis;
         this.shelf = shelf;
         this.schedule = schedule;
         this.catalog = shelf.catalog();
-        this.feed = Feed.ofAllLayers().slice(catalog.share().number() - 1, catalog.share().of()).limit(Feed.MAX_LIMIT);
+        this.feed = Feed.ofAllLayers()
+                .slice(catalog.share().number() - 1, catalog.share().of())
+                .limit(Feed.MAX_LIMIT);
     }
 
     /** From any thread. It runs until its calls have {@linkplain PatientCalls#ended ended}. */
@@ -64,7 +66,8 @@ private long clusterMillis;
             if (withNewBase) {
                 commit(catalog.withUnfinished(null));
             }
-            new StreamReader(calls, client, catalog.reader(), feed, PERIOD, this).read(catalog.head().cursor());
+            new StreamReader(calls, client, catalog.reader(), feed, PERIOD, this)
+                    .read(catalog.head().cursor());
         });
     }
 
@@ -78,22 +81,27 @@ private long clusterMillis;
             giveUpBase("all servers have been restarted");
         }
         long latest = Math.max(catalog.head().untilMillis(), completeUntilMillis());
-if (batch.receivedMillis() < latest - CLOCK_STEP_MILLIS) {
- calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(latest) + ". No later time can be restored until a new base is whole.");
- basesGivenUp++;
- commit(catalog.rewound(batch.receivedMillis()));
-}
-Frame frame = new Frame(batch.receivedMillis(), batch.completeUntilMillis(), page.clusterMillis(), page.records());
+        if (batch.receivedMillis() < latest - CLOCK_STEP_MILLIS) {
+            calls.note("This machine's clock has gone back from " + Instant.ofEpochMilli(latest)
+                    + ". No later time can be restored until a new base is whole.");
+            basesGivenUp++;
+            commit(catalog.rewound(batch.receivedMillis()));
+        }
+        Frame frame =
+                new Frame(batch.receivedMillis(), batch.completeUntilMillis(), page.clusterMillis(), page.records());
         shelf.append(Catalog.CHANGES, catalog.head().bytes(), frame);
         Catalog next = catalog.extended(frame, page);
         Base base = next.unfinished();
         boolean passes = base != null && base.cursor() == null && base.endTime() <= page.time();
         if (base != null && passes) {
             // After every time that could be restored so far, so that a restore which resumes finds the same base.
-            next = next.withUnfinished(base.passed(next.head().bytes(), Math.max(batch.receivedMillis(), catalog.head().untilMillis() + 1), page.clusterMillis()));
+            next = next.withUnfinished(base.passed(
+                    next.head().bytes(),
+                    Math.max(batch.receivedMillis(), catalog.head().untilMillis() + 1),
+                    page.clusterMillis()));
         }
         clusterMillis = page.clusterMillis();
-commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
+        commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
         if (base != null && passes) {
             calls.note("Base " + base.number() + " is whole, with " + base.items() + " items.");
         }
@@ -103,7 +111,8 @@ commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
     @Override
     public void gap(String cause) {
         long until = catalog.head().untilMillis();
-        calls.note("The changes have a gap" + (until == 0 ? "" : " after " + Instant.ofEpochMilli(until)) + ", as " + cause + ". No later time can be restored until a new base is whole.");
+        calls.note("The changes have a gap" + (until == 0 ? "" : " after " + Instant.ofEpochMilli(until)) + ", as "
+                + cause + ". No later time can be restored until a new base is whole.");
         basesGivenUp++;
         commit(catalog.broken());
     }
@@ -111,7 +120,8 @@ commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
     @Override
     public long needsAfter() {
         Base base = catalog.unfinished();
-        return Math.min(catalog.head().time(), base == null || base.cursor() == null ? Long.MAX_VALUE : base.startTime());
+        return Math.min(
+                catalog.head().time(), base == null || base.cursor() == null ? Long.MAX_VALUE : base.startTime());
     }
 
     @Override
@@ -144,7 +154,11 @@ commit(next.pruned(clusterMillis - schedule.keep.toMillis()));
 
     private void extend(Base base, RecordPage page) {
         // Its last page goes on with changes, which the stream has too.
-        Frame rows = new Frame(0, 0, page.clusterMillis(), page.records().stream().filter(record -> record.time() == 0).toList());
+        Frame rows = new Frame(
+                0,
+                0,
+                page.clusterMillis(),
+                page.records().stream().filter(record -> record.time() == 0).toList());
         shelf.append(base.series(), base.bytes(), rows);
         commit(catalog.withUnfinished(base.extended(rows, page)));
     }

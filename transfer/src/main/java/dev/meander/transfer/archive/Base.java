@@ -1,7 +1,8 @@
 package dev.meander.transfer.archive;
 
-import org.jspecify.annotations.Nullable;
 import dev.meander.client.RecordPage;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One snapshot of the feed, and the changes that lead on from it.
  *
@@ -11,10 +12,21 @@ import dev.meander.client.RecordPage;
  * @param endTime then: no item that it has left out has a later first change
  * @param changesPassed the place at which the changes had passed that time; 0 until they have
  * @param fromMillis then: the first wall time that it serves
-  * @param fromClusterMillis the same moment in the cluster time, by which it ages, so that no wrong wall clock prunes it
+ * @param fromClusterMillis the same moment in the cluster time, by which it ages, so that no wrong wall clock prunes it
  * @param untilMillis the last one, if a gap has ended its changes; otherwise 0
  */
-public record Base(long number, long startTime, long changesFrom, long items, long bytes, @Nullable String cursor, long endTime, long changesPassed, long fromMillis, long fromClusterMillis, long untilMillis) {
+public record Base(
+        long number,
+        long startTime,
+        long changesFrom,
+        long items,
+        long bytes,
+        @Nullable String cursor,
+        long endTime,
+        long changesPassed,
+        long fromMillis,
+        long fromClusterMillis,
+        long untilMillis) {
     static final String PREFIX = "base-";
 
     static Base begun(long number, RecordPage opening, long changesFrom) {
@@ -30,7 +42,18 @@ public record Base(long number, long startTime, long changesFrom, long items, lo
     }
 
     Base extended(Frame rows, RecordPage page) {
-        return new Base(number, startTime, changesFrom, items + rows.records().size(), bytes + rows.bytes(), page.newest() == 0 ? page.cursor() : null, page.newest(), 0, 0, 0, 0);
+        return new Base(
+                number,
+                startTime,
+                changesFrom,
+                items + rows.records().size(),
+                bytes + rows.bytes(),
+                page.newest() == 0 ? page.cursor() : null,
+                page.newest(),
+                0,
+                0,
+                0,
+                0);
     }
 
     Base passed(long place, long millis, long clusterMillis) {
@@ -38,6 +61,17 @@ public record Base(long number, long startTime, long changesFrom, long items, lo
     }
 
     Base ended(long millis) {
-        return new Base(number, startTime, changesFrom, items, bytes, null, endTime, changesPassed, fromMillis, fromClusterMillis, millis);
+        return new Base(
+                number,
+                startTime,
+                changesFrom,
+                items,
+                bytes,
+                null,
+                endTime,
+                changesPassed,
+                fromMillis,
+                fromClusterMillis,
+                millis);
     }
 }

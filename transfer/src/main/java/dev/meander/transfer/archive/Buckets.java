@@ -1,26 +1,27 @@
 package dev.meander.transfer.archive;
 
-import java.util.Arrays;
-import java.io.BufferedInputStream;
-import java.nio.ByteBuffer;
-import com.google.common.io.ByteStreams;
-import java.io.Closeable;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import dev.meander.protocol.HistoryRecord;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.IntStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.protocol.HistoryRecord;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Records sorted into scratch files, so that all those of one item are in one, and each fits in memory. One thread fills it. */
 final class Buckets implements Closeable {
@@ -62,7 +63,8 @@ final class Buckets implements Closeable {
         try (OutputStream out = Files.newOutputStream(file(bucket), CREATE, WRITE, APPEND)) {
             out.write(buffers[bucket], 0, lengths[bucket]);
         } catch (IOException e) {
-            throw new UncheckedIOException(new IOException("cannot keep scratch files in " + dir + "; see --scratch: " + e.getMessage(), e));
+            throw new UncheckedIOException(
+                    new IOException("cannot keep scratch files in " + dir + "; see --scratch: " + e.getMessage(), e));
         }
         lengths[bucket] = 0;
         buffers[bucket] = null;
@@ -74,8 +76,11 @@ final class Buckets implements Closeable {
             return;
         }
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file(bucket)), MAX_BUFFER_BYTES)) {
-            for (byte[] length = in.readNBytes(Integer.BYTES); length.length > 0; length = in.readNBytes(Integer.BYTES)) {
-                byte[] record = Arrays.copyOf(length, ByteBuffer.wrap(length).order(LITTLE_ENDIAN).getInt());
+            for (byte[] length = in.readNBytes(Integer.BYTES);
+                    length.length > 0;
+                    length = in.readNBytes(Integer.BYTES)) {
+                byte[] record = Arrays.copyOf(
+                        length, ByteBuffer.wrap(length).order(LITTLE_ENDIAN).getInt());
                 ByteStreams.readFully(in, record, length.length, record.length - length.length);
                 sink.accept(new HistoryRecord(record, 0));
             }

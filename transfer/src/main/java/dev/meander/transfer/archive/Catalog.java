@@ -1,17 +1,17 @@
 package dev.meander.transfer.archive;
 
-import java.util.ArrayList;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.meander.client.RecordPage;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.LayerNames;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import com.google.common.collect.RangeSet;
-import dev.meander.client.RecordPage;
-import java.util.stream.Stream;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.Range;
 import dev.meander.transfer.backup.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one share of an archive knows of itself.
@@ -23,7 +23,15 @@ import dev.meander.transfer.backup.Share;
  * @param basesBegun numbers them
  * @param drops the latest, oldest first, which tell an operator the time to go back to
  */
-public record Catalog(int format, String id, Share share, long cluster, Head head, List<Base> bases, long basesBegun, List<Drop> drops) {
+public record Catalog(
+        int format,
+        String id,
+        Share share,
+        long cluster,
+        Head head,
+        List<Base> bases,
+        long basesBegun,
+        List<Drop> drops) {
     public static final String CHANGES = "changes";
 
     static final int FORMAT = 1;
@@ -57,22 +65,32 @@ public record Catalog(int format, String id, Share share, long cluster, Head hea
 
     /** The latest base that serves this time. */
     Optional<Base> baseFor(long millis) {
-        return bases.reversed().stream().filter(base -> timesOf(base).filter(times -> times.contains(millis)).isPresent()).findFirst();
+        return bases.reversed().stream()
+                .filter(base ->
+                        timesOf(base).filter(times -> times.contains(millis)).isPresent())
+                .findFirst();
     }
 
     private Optional<Range<Long>> timesOf(Base base) {
         long until = base.untilMillis() == 0 ? head.untilMillis : base.untilMillis();
-        return base.serves() && base.fromMillis() <= until ? Optional.of(Range.closed(base.fromMillis(), until)) : Optional.empty();
+        return base.serves() && base.fromMillis() <= until
+                ? Optional.of(Range.closed(base.fromMillis(), until))
+                : Optional.empty();
     }
 
     /** The base that does not serve yet, if any. */
-    @Nullable Base unfinished() {
+    @Nullable
+    Base unfinished() {
         return bases.isEmpty() || bases.getLast().serves() ? null : bases.getLast();
     }
 
     /** The latest base that the present chain leads on from, if any. */
-    @Nullable Base current() {
-        return bases.reversed().stream().filter(base -> base.serves() && base.untilMillis() == 0).findFirst().orElse(null);
+    @Nullable
+    Base current() {
+        return bases.reversed().stream()
+                .filter(base -> base.serves() && base.untilMillis() == 0)
+                .findFirst()
+                .orElse(null);
     }
 
     /** No base needs the changes before this place. */
@@ -85,23 +103,56 @@ public record Catalog(int format, String id, Share share, long cluster, Head hea
         for (HistoryRecord record : changes.records()) {
             if (record.kind() == HistoryRecord.Kind.DROP
                     && !record.layer().equals(LayerNames.RESTORE)
-                    && latest.stream().noneMatch(drop -> drop.cut == record.version() && drop.layer.equals(record.layer()))) {
+                    && latest.stream()
+                            .noneMatch(drop -> drop.cut == record.version() && drop.layer.equals(record.layer()))) {
                 latest.add(new Drop(record.layer(), record.version(), record.wallMicros() / 1000));
             }
         }
-        Head next = new Head(page.cursor(), page.time(), head.bytes + changes.bytes(), Math.max(head.untilMillis, changes.completeUntilMillis()));
-        return new Catalog(format, id, share, page.cluster(), next, bases, basesBegun, List.copyOf(latest.subList(Math.max(0, latest.size() - MAX_DROPS), latest.size())));
+        Head next = new Head(
+                page.cursor(),
+                page.time(),
+                head.bytes + changes.bytes(),
+                Math.max(head.untilMillis, changes.completeUntilMillis()));
+        return new Catalog(
+                format,
+                id,
+                share,
+                page.cluster(),
+                next,
+                bases,
+                basesBegun,
+                List.copyOf(latest.subList(Math.max(0, latest.size() - MAX_DROPS), latest.size())));
     }
 
-/** The chain of changes ends here. */
-Catalog broken() { return restarted(null, bases.stream().filter(base -> timesOf(base).isPresent()).map(base -> base.untilMillis() == 0 ? base.ended(head.untilMillis) : base)); }
+    /** The chain of changes ends here. */
+    Catalog broken() {
+        return restarted(
+                null,
+                bases.stream()
+                        .filter(base -> timesOf(base).isPresent())
+                        .map(base -> base.untilMillis() == 0 ? base.ended(head.untilMillis) : base));
+    }
 
-/** The wall clock has gone back to this. Later times will come again, and only a new base may serve them. */
-Catalog rewound(long millis) { return restarted(head.cursor, broken().bases.stream().filter(base -> base.fromMillis() <= millis).map(base -> base.ended(Math.min(millis, base.untilMillis())))); }
+    /** The wall clock has gone back to this. Later times will come again, and only a new base may serve them. */
+    Catalog rewound(long millis) {
+        return restarted(
+                head.cursor,
+                broken().bases.stream()
+                        .filter(base -> base.fromMillis() <= millis)
+                        .map(base -> base.ended(Math.min(millis, base.untilMillis()))));
+    }
 
-private Catalog restarted(@Nullable String cursor, Stream<Base> ended) {
- return new Catalog(format, id, share, cluster, new Head(cursor, head.time, head.bytes, 0), ended.toList(), basesBegun, drops);
-}
+    private Catalog restarted(@Nullable String cursor, Stream<Base> ended) {
+        return new Catalog(
+                format,
+                id,
+                share,
+                cluster,
+                new Head(cursor, head.time, head.bytes, 0),
+                ended.toList(),
+                basesBegun,
+                drops);
+    }
 
     Catalog withNewBase(RecordPage opening, long changesFrom) {
         List<Base> all = new ArrayList<>(bases);
@@ -111,13 +162,16 @@ private Catalog restarted(@Nullable String cursor, Stream<Base> ended) {
 
     /** In the place of the one that is unfinished. Null gives that up. */
     Catalog withUnfinished(@Nullable Base base) {
-        return withBases(Stream.concat(bases.stream().filter(Base::serves), Stream.ofNullable(base)).toList());
+        return withBases(Stream.concat(bases.stream().filter(Base::serves), Stream.ofNullable(base))
+                .toList());
     }
 
     /** Without the bases that no moment from this cluster time on needs. The last that serves always stays. */
     Catalog pruned(long clusterMillis) {
         int first = 0;
-        while (first + 1 < bases.size() && timesOf(bases.get(first + 1)).isPresent() && bases.get(first + 1).fromClusterMillis() <= clusterMillis) {
+        while (first + 1 < bases.size()
+                && timesOf(bases.get(first + 1)).isPresent()
+                && bases.get(first + 1).fromClusterMillis() <= clusterMillis) {
             first++;
         }
         return withBases(List.copyOf(bases.subList(first, bases.size())));

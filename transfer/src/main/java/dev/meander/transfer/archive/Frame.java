@@ -2,6 +2,7 @@ package dev.meander.transfer.archive;
 
 import dev.meander.protocol.HistoryRecord;
 import java.util.List;
+
 /**
  * What one page of the feed has brought.
  *

@@ -1,27 +1,28 @@
 package dev.meander.transfer.archive;
 
-import java.io.Closeable;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.HashMap;
-import com.google.common.hash.Hashing;
-import dev.meander.protocol.HistoryRecord;
-import java.io.IOException;
-import java.time.Instant;
-import com.google.common.math.IntMath;
-import java.util.function.IntPredicate;
-import dev.meander.protocol.LayerNames;
-import java.util.List;
-import java.util.Map;
-import dev.meander.protocol.NameSlices;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.meander.client.RecordPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.google.common.math.IntMath;
+import dev.meander.client.RecordPage;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.backup.Source;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The items that an archive has for one time, as parts for a restore. */
 public final class Moment implements Source, Closeable {
@@ -43,7 +44,6 @@ public final class Moment implements Source, Closeable {
     private final Map<String, HistoryRecord> lastDrops = new HashMap<>();
     private @Nullable Buckets buckets;
     private long clusterMillis = Long.MAX_VALUE;
-    
 
     Moment(List<String> ids, List<Replay> replays, Instant time, @Nullable String layer, Path scratch) {
         this.ids = ids;
@@ -54,12 +54,15 @@ public final class Moment implements Source, Closeable {
         long items = replays.stream().mapToLong(replay -> replay.base().items()).sum();
         this.parts = IntMath.ceilingPowerOfTwo(Math.clamp(items / PART_ITEMS, MIN_PARTS, MAX_PARTS));
         long partBytes = replays.stream().mapToLong(Replay::mostBytes).sum() / parts;
-        this.bucketsPerPart = IntMath.ceilingPowerOfTwo(Math.clamp(1 + partBytes * HEAP_PER_BUCKET_BYTE / Runtime.getRuntime().maxMemory(), 1, MAX_BUCKETS / parts));
+        this.bucketsPerPart = IntMath.ceilingPowerOfTwo(Math.clamp(
+                1 + partBytes * HEAP_PER_BUCKET_BYTE / Runtime.getRuntime().maxMemory(), 1, MAX_BUCKETS / parts));
     }
 
     @Override
     public String id() {
-        return Hashing.sha256().hashString(ids + "/" + time + "/" + parts, UTF_8).toString();
+        return Hashing.sha256()
+                .hashString(ids + "/" + time + "/" + parts, UTF_8)
+                .toString();
     }
 
     @Override
@@ -72,13 +75,14 @@ public final class Moment implements Source, Closeable {
         return parts;
     }
 
-    
-
     /** Reads, and so checks, all that the time needs. */
     @Override
     public void prepare(IntPredicate wanted) throws IOException {
         int count = parts * bucketsPerPart;
-        Buckets sorted = new Buckets(Files.createTempDirectory(scratch, "meander-restore-"), count, Runtime.getRuntime().maxMemory() / 4);
+        Buckets sorted = new Buckets(
+                Files.createTempDirectory(scratch, "meander-restore-"),
+                count,
+                Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;
         byte[] only = LayerNames.prefix(layer == null ? LayerNames.RESTORE : layer);
         Consumer<HistoryRecord> sort = record -> {
@@ -87,10 +91,13 @@ public final class Moment implements Source, Closeable {
             }
             if (!record.isOfItem()) {
                 // A copy, which does not keep its whole frame in memory.
-lastDrops.merge(record.layer(), record.withoutDropTime(), (old, next) -> next.version() > old.version() ? next : old);
+                lastDrops.merge(
+                        record.layer(),
+                        record.withoutDropTime(),
+                        (old, next) -> next.version() > old.version() ? next : old);
                 return;
             }
-            
+
             int bucket = NameSlices.of(record.hash(), count);
             if (wanted.test(bucket / bucketsPerPart)) {
                 sorted.add(bucket, record);

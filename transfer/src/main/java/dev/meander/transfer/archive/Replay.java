@@ -1,7 +1,8 @@
 package dev.meander.transfer.archive;
 
-import java.util.function.Consumer;
 import dev.meander.protocol.HistoryRecord;
+import java.util.function.Consumer;
+
 /** Picks the records of one share of an archive that make up the state at a time. */
 public final class Replay {
     private final Shelf shelf;
@@ -29,7 +30,11 @@ public final class Replay {
 
     /** Of its records, at most. */
     long mostBytes() {
-        long end = catalog.bases().stream().filter(later -> later.serves() && later.number() > base.number()).mapToLong(Base::changesPassed).min().orElse(catalog.head().bytes());
+        long end = catalog.bases().stream()
+                .filter(later -> later.serves() && later.number() > base.number())
+                .mapToLong(Base::changesPassed)
+                .min()
+                .orElse(catalog.head().bytes());
         return base.bytes() + end - base.changesFrom();
     }
 
@@ -53,7 +58,8 @@ public final class Replay {
         }
         if (!passedTime) {
             passedTime = changes.receivedMillis() > millis;
-            clusterMillis = Math.max(clusterMillis, changes.clusterMillis() - Math.max(0, changes.receivedMillis() - millis));
+            clusterMillis =
+                    Math.max(clusterMillis, changes.clusterMillis() - Math.max(0, changes.receivedMillis() - millis));
         }
         place += changes.bytes();
         return place < base.changesPassed() || changes.completeUntilMillis() < millis;

@@ -1,34 +1,35 @@
 package dev.meander.transfer.archive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.io.BufferedInputStream;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import java.nio.channels.Channels;
-import java.io.Closeable;
-import dev.meander.files.Durable;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import dev.meander.protocol.HistoryRecord;
-import java.io.IOException;
-import java.io.InputStream;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import java.util.List;
-import java.util.Locale;
-import com.google.common.primitives.Longs;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.meander.files.OwnerOnly;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.primitives.Longs;
+import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
+import dev.meander.protocol.HistoryRecord;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one series, in a folder of its own. Each is named by the place at which it starts, and holds whole frames. A frame is,
@@ -82,7 +83,11 @@ final class Series implements Closeable {
             Durable.directory(dir);
         }
         ByteBuffer bytes = ByteBuffer.allocate(frame.bytes()).order(LITTLE_ENDIAN);
-        bytes.putInt(bytes.limit()).putInt(0).putLong(frame.receivedMillis()).putLong(frame.completeUntilMillis()).putLong(frame.clusterMillis());
+        bytes.putInt(bytes.limit())
+                .putInt(0)
+                .putLong(frame.receivedMillis())
+                .putLong(frame.completeUntilMillis())
+                .putLong(frame.clusterMillis());
         int next = bytes.position();
         for (HistoryRecord record : frame.records()) {
             record.copyTo(bytes.array(), next);
@@ -161,11 +166,14 @@ final class Series implements Closeable {
         if (header.length == 0) {
             throw new IllegalArgumentException(file(start) + " is cut short, or " + file(at) + " is missing");
         }
-        int length = header.length < Frame.HEADER_BYTES ? 0 : ByteBuffer.wrap(header).order(LITTLE_ENDIAN).getInt();
+        int length = header.length < Frame.HEADER_BYTES
+                ? 0
+                : ByteBuffer.wrap(header).order(LITTLE_ENDIAN).getInt();
         if (length >= Frame.HEADER_BYTES && length <= MAX_FRAME_BYTES) {
             byte[] bytes = Arrays.copyOf(header, length);
             int rest = length - header.length;
-            if (in.readNBytes(bytes, header.length, rest) == rest && ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).getInt(Integer.BYTES) == checksum(at, bytes)) {
+            if (in.readNBytes(bytes, header.length, rest) == rest
+                    && ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).getInt(Integer.BYTES) == checksum(at, bytes)) {
                 return bytes;
             }
         }
@@ -174,7 +182,8 @@ final class Series implements Closeable {
 
     private static Frame decode(byte[] bytes) {
         ByteBuffer times = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).position(2 * Integer.BYTES);
-        return new Frame(times.getLong(), times.getLong(), times.getLong(), HistoryRecord.listOf(bytes, Frame.HEADER_BYTES));
+        return new Frame(
+                times.getLong(), times.getLong(), times.getLong(), HistoryRecord.listOf(bytes, Frame.HEADER_BYTES));
     }
 
     private int checksum(long at, byte[] frame) {
@@ -188,7 +197,10 @@ final class Series implements Closeable {
     private NavigableSet<Long> starts() throws IOException {
         NavigableSet<Long> starts = new TreeSet<>();
         if (Files.isDirectory(dir)) {
-            ShareFolder.names(dir).stream().filter(FILE.asMatchPredicate()).map(Long::valueOf).forEach(starts::add);
+            ShareFolder.names(dir).stream()
+                    .filter(FILE.asMatchPredicate())
+                    .map(Long::valueOf)
+                    .forEach(starts::add);
         }
         return starts;
     }

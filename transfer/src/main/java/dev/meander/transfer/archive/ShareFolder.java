@@ -1,28 +1,29 @@
 package dev.meander.transfer.archive;
 
-import java.util.ArrayList;
-import java.io.Closeable;
-import dev.meander.files.Durable;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.meander.files.OwnerOnly;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import dev.meander.transfer.SealedJson;
-import java.util.stream.Stream;
-import java.util.UUID;
-import java.io.UncheckedIOException;
-import com.google.common.io.RecursiveDeleteOption;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.meander.files.Durable;
+import dev.meander.files.OwnerOnly;
+import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.backup.Share;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The folder of one share of an archive. One process writes it, and any number may read it meanwhile. */
 public final class ShareFolder implements Shelf, Closeable {
@@ -53,7 +54,8 @@ public final class ShareFolder implements Shelf, Closeable {
         boolean isNew = Files.notExists(dir.resolve(CATALOG));
         for (String name : Files.exists(dir) ? names(dir) : List.<String>of()) {
             if (isNew && !name.startsWith("archive.") && !name.equals("lost+found")) {
-                throw new IllegalArgumentException(dir + " holds " + name + ", and no " + CATALOG + ". Name a new or empty folder");
+                throw new IllegalArgumentException(
+                        dir + " holds " + name + ", and no " + CATALOG + ". Name a new or empty folder");
             }
         }
         OwnerOnly.restrict(Durable.createDirectories(dir), OURS.asMatchPredicate());
@@ -63,7 +65,9 @@ public final class ShareFolder implements Shelf, Closeable {
                 throw new IllegalArgumentException("another process is writing the archive in " + dir);
             }
             if (Files.notExists(dir.resolve(CATALOG))) {
-                Durable.replace(dir.resolve(CATALOG), JSON.encode(Catalog.empty(UUID.randomUUID().toString(), share)));
+                Durable.replace(
+                        dir.resolve(CATALOG),
+                        JSON.encode(Catalog.empty(UUID.randomUUID().toString(), share)));
             }
             ShareFolder folder = new ShareFolder(dir, JSON.read(dir.resolve(CATALOG), Catalog.class), lock);
             folder.undoUncommitted();
@@ -118,7 +122,8 @@ public final class ShareFolder implements Shelf, Closeable {
 
     @Override
     public void commit(Catalog next) {
-        boolean basesChange = !servingOf(next).equals(servingOf(catalog)) || next.bases().size() != catalog.bases().size();
+        boolean basesChange = !servingOf(next).equals(servingOf(catalog))
+                || next.bases().size() != catalog.bases().size();
         try {
             for (Series series : written.values()) {
                 series.sync();
@@ -164,7 +169,8 @@ public final class ShareFolder implements Shelf, Closeable {
         for (Base base : catalog.bases()) {
             faults.addAll(series(base.series()).check(0, base.bytes()));
         }
-        faults.addAll(series(Catalog.CHANGES).check(catalog.changesFrom(), catalog.head().bytes()));
+        faults.addAll(series(Catalog.CHANGES)
+                .check(catalog.changesFrom(), catalog.head().bytes()));
         return faults;
     }
 

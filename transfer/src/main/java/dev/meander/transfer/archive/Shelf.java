@@ -1,6 +1,7 @@
 package dev.meander.transfer.archive;
 
 import java.util.function.Predicate;
+
 /** Where one share of an archive lies: a folder, or the simulator's memory. A place in a series is the number of bytes before it. */
 public interface Shelf {
     /** As it was last committed. */

@@ -1,11 +1,12 @@
 package dev.meander.transfer.archive;
 
-import java.util.HashMap;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+
 /** The items that some records leave, in whatever order and however often those come. */
 public final class Survivors {
     private final Map<ItemName, HistoryRecord> latest = new LinkedHashMap<>();

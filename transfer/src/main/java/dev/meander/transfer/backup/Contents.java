@@ -128,7 +128,7 @@ public final class Contents implements Source {
     }
 
     @Override
-public int parts() {
+    public int parts() {
         return parts.size();
     }
 
@@ -143,7 +143,7 @@ public int parts() {
     }
 
     @Override
-public long lasting() {
+    public long lasting() {
         return total(Part.Summary::lasting);
     }
 
@@ -152,7 +152,7 @@ public long lasting() {
     }
 
     @Override
-public String id() {
+    public String id() {
         Hasher hasher = Hashing.sha256().newHasher();
         parts.forEach(listed -> hasher.putString(listed.summary.checksum(), UTF_8));
         return hasher.hash().toString();
@@ -160,7 +160,7 @@ public String id() {
 
     /** Checks the part once more, as hours may have passed. */
     @Override
-public void read(int part, Consumer<Row> sink) throws IOException {
+    public void read(int part, Consumer<Row> sink) throws IOException {
         Listed listed = parts.get(part);
         listed.check();
         listed.part.read(listed.summary.items(), sink);
@@ -168,7 +168,7 @@ public void read(int part, Consumer<Row> sink) throws IOException {
 
     /** Names are hashed into parts, so the first few are a uniform sample. Every machine draws the same. */
     @Override
-public Sample sample() throws IOException {
+    public Sample sample() throws IOException {
         List<Sample.Entry> entries = new ArrayList<>();
         int size = Sample.sizeFor(items());
         for (int part = 0; part < parts() && entries.size() < size; part++) {

@@ -1,9 +1,6 @@
 package dev.meander.transfer.backup;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.Optional;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -13,8 +10,11 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.LayerNames;
+import java.time.Instant;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Which parts of which backup a cluster has been given. It is one item in that cluster, there from before the first
@@ -40,53 +40,61 @@ final class Ledger {
     private static final String EPOCH_FIELD = "epoch";
 
     /** Of the parts that are done: the items that never expire. */
-private static final String LASTING_FIELD = "lasting";
+    private static final String LASTING_FIELD = "lasting";
 
-private static final String ONE_LAYER_FIELD = "one_layer";
+    private static final String ONE_LAYER_FIELD = "one_layer";
 
-/** The source's time, in milliseconds, if it has one. */
-private static final String TIME_FIELD = "as_of";
+    /** The source's time, in milliseconds, if it has one. */
+    private static final String TIME_FIELD = "as_of";
 
-/** @param number for {@link Write#restoring} */
+    /** @param number for {@link Write#restoring} */
     record Progress(long number, long epoch, BitSet done) {}
 
     private final MeanderClient client;
     private final String backup;
 
-/** The only one that is restored, or empty. */
-private final String layer;
+    /** The only one that is restored, or empty. */
+    private final String layer;
 
-private final Map<String, Object> description = new HashMap<>();
+    private final Map<String, Object> description = new HashMap<>();
 
-Ledger(MeanderClient client, Source source) {
- this.client = client;
- this.backup = source.id();
- this.layer = source instanceof OneLayer one ? one.into() : "";
- description.put(BACKUP_FIELD, backup);
- description.put(ONE_LAYER_FIELD, !layer.isEmpty());
- source.time().ifPresent(time -> description.put(TIME_FIELD, time.toEpochMilli()));
-}
+    Ledger(MeanderClient client, Source source) {
+        this.client = client;
+        this.backup = source.id();
+        this.layer = source instanceof OneLayer one ? one.into() : "";
+        description.put(BACKUP_FIELD, backup);
+        description.put(ONE_LAYER_FIELD, !layer.isEmpty());
+        source.time().ifPresent(time -> description.put(TIME_FIELD, time.toEpochMilli()));
+    }
 
-/** That of the source of the restore that is under way, if there is one and it has one. */
-static Optional<Instant> timeUnderWay(MeanderClient client) {
- return client.get(LAYER, ID).filter(ledger -> !isClaim(client, ledger)).map(ledger -> number(ledger, TIME_FIELD)).filter(millis -> millis != 0).map(Instant::ofEpochMilli);
-}
+    /** That of the source of the restore that is under way, if there is one and it has one. */
+    static Optional<Instant> timeUnderWay(MeanderClient client) {
+        return client.get(LAYER, ID)
+                .filter(ledger -> !isClaim(client, ledger))
+                .map(ledger -> number(ledger, TIME_FIELD))
+                .filter(millis -> millis != 0)
+                .map(Instant::ofEpochMilli);
+    }
 
-/** Fails as {@link #open} would just now, but changes nothing. */
-void probe() {
- long items = client.get(LAYER, ID).isPresent() ? 0 : count();
- Item ledger = client.get(LAYER, ID).orElse(null);
- if (ledger == null && items > 0) {
-   throw isOpen(client, layer.isEmpty() ? LAYER : layer) ? notEmpty(items) : lost();
- } else if (ledger != null && !isClaim(client, ledger)) {
-   own(ledger);
- }
-}
+    /** Fails as {@link #open} would just now, but changes nothing. */
+    void probe() {
+        long items = client.get(LAYER, ID).isPresent() ? 0 : count();
+        Item ledger = client.get(LAYER, ID).orElse(null);
+        if (ledger == null && items > 0) {
+            throw isOpen(client, layer.isEmpty() ? LAYER : layer) ? notEmpty(items) : lost();
+        } else if (ledger != null && !isClaim(client, ledger)) {
+            own(ledger);
+        }
+    }
 
-/** What a restore of all layers counts includes the ledger. */
-private long count() { return layer.isEmpty() ? client.countAll() : client.countRestored(layer); }
+    /** What a restore of all layers counts includes the ledger. */
+    private long count() {
+        return layer.isEmpty() ? client.countAll() : client.countRestored(layer);
+    }
 
-private boolean hasOnlyLedger() { return count() == (layer.isEmpty() ? 1 : 0); }
+    private boolean hasOnlyLedger() {
+        return count() == (layer.isEmpty() ? 1 : 0);
+    }
 
     /** Whether the cluster may hold a part of any backup. */
     static boolean isUnderWay(MeanderClient client) {
@@ -106,9 +114,9 @@ private boolean hasOnlyLedger() { return count() == (layer.isEmpty() ? 1 : 0); }
             } else if (Boolean.FALSE.equals(ledger.fields().get(CLAIM_FIELD))) {
                 client.endRestore(ledger.version());
             } else if (isClaim(client, ledger) && !backup.equals(ledger.fields().get(BACKUP_FIELD))) {
-// A number must stand for one layer, or for all, in every range.
-saved(claim(true).ifVersion(ledger.version()));
-} else if (isClaim(client, ledger)) {
+                // A number must stand for one layer, or for all, in every range.
+                saved(claim(true).ifVersion(ledger.version()));
+            } else if (isClaim(client, ledger)) {
                 decide(ledger.version());
             } else if (number(own(ledger)) == 0) {
                 // 0.3.0 has begun it.
@@ -137,10 +145,15 @@ saved(claim(true).ifVersion(ledger.version()));
 
     /** 0.4.0 and 0.5.0 gave a claim its number before they closed the cluster, and may have got no further. */
     private static boolean isClaim(MeanderClient client, Item ledger) {
-        return ledger.fields().containsKey(CLAIM_FIELD) || (number(ledger) != 0 && !Boolean.TRUE.equals(ledger.fields().get(ONE_LAYER_FIELD)) && isOpen(client, LAYER));
+        return ledger.fields().containsKey(CLAIM_FIELD)
+                || (number(ledger) != 0
+                        && !Boolean.TRUE.equals(ledger.fields().get(ONE_LAYER_FIELD))
+                        && isOpen(client, LAYER));
     }
 
-    private static boolean isOpen(MeanderClient client, String layer) { try { client.count(layer);
+    private static boolean isOpen(MeanderClient client, String layer) {
+        try {
+            client.count(layer);
             return true;
         } catch (MeanderException e) {
             if (!String.valueOf(e.getMessage()).contains("until `meander restore` is complete")) {
@@ -155,19 +168,24 @@ saved(claim(true).ifVersion(ledger.version()));
         while (true) {
             Item ledger = current(begun);
             BitSet done = done(ledger);
-            long total = number(ledger, LASTING_FIELD) + (done.get(part) ? 0 : lasting); done.set(part); if (saved(put(done, total, begun.number, begun.epoch).ifVersion(ledger.version()))) {
+            long total = number(ledger, LASTING_FIELD) + (done.get(part) ? 0 : lasting);
+            done.set(part);
+            if (saved(put(done, total, begun.number, begun.epoch).ifVersion(ledger.version()))) {
                 return done;
             }
         }
     }
 
     /** For a restore whose parts are all done. Fails if the cluster has fewer items that never expire than this, or than those parts. */
-void check(Progress begun, long least) { long items = layer.isEmpty() ? client.countLasting() - 1 : count();
+    void check(Progress begun, long least) {
+        long items = layer.isEmpty() ? client.countLasting() - 1 : count();
         // It was among them only if it is still there.
-        long lasting = Math.max(least, number(current(begun), LASTING_FIELD)); if (items < lasting) {
+        long lasting = Math.max(least, number(current(begun), LASTING_FIELD));
+        if (items < lasting) {
             throw conflict("every part was restored, but the cluster has " + items + " items that never expire, and"
                     + " the backup " + lasting + ". Some were lost or deleted meanwhile. Drop the layer " + LAYER
-                    + " to keep what is there. To restore again, drop " + (layer.isEmpty() ? "the other layers" : layer) + " after that");
+                    + " to keep what is there. To restore again, drop " + (layer.isEmpty() ? "the other layers" : layer)
+                    + " after that");
         }
     }
 
@@ -199,14 +217,19 @@ void check(Progress begun, long least) { long items = layer.isEmpty() ? client.c
     }
 
     private static long epoch(Item ledger) {
-        return number(ledger, EPOCH_FIELD); }
+        return number(ledger, EPOCH_FIELD);
+    }
 
-private static long number(Item ledger, String field) { return ledger.fields().get(field) instanceof Number number ? number.longValue() : 0; }
+    private static long number(Item ledger, String field) {
+        return ledger.fields().get(field) instanceof Number number ? number.longValue() : 0;
+    }
 
     @CanIgnoreReturnValue
-private Item own(Item ledger) {
+    private Item own(Item ledger) {
         if (!backup.equals(ledger.fields().get(BACKUP_FIELD))) {
-            throw conflict("the cluster holds an unfinished restore of another backup, time or layer. Finish that, or drop the layer " + LAYER + " and then what it has loaded");
+            throw conflict(
+                    "the cluster holds an unfinished restore of another backup, time or layer. Finish that, or drop the layer "
+                            + LAYER + " and then what it has loaded");
         }
         return ledger;
     }
@@ -219,14 +242,17 @@ private Item own(Item ledger) {
         return BitSet.valueOf(ledger.value());
     }
 
-    private Write put(BitSet done, long lasting, long number, long epoch) { return put(done, Map.of(LASTING_FIELD, lasting, NUMBER_FIELD, Long.toString(number), EPOCH_FIELD, epoch));
+    private Write put(BitSet done, long lasting, long number, long epoch) {
+        return put(done, Map.of(LASTING_FIELD, lasting, NUMBER_FIELD, Long.toString(number), EPOCH_FIELD, epoch));
     }
 
     private Write claim(boolean stands) {
         return put(new BitSet(), Map.of(CLAIM_FIELD, stands));
     }
 
-    private Write put(BitSet done, Map<String, Object> state) { Map<String, Object> fields = new HashMap<>(description); fields.putAll(state);
+    private Write put(BitSet done, Map<String, Object> state) {
+        Map<String, Object> fields = new HashMap<>(description);
+        fields.putAll(state);
         return Write.put(LAYER, ID, -90, 0, done.toByteArray()).fields(fields);
     }
 
@@ -250,7 +276,9 @@ private Item own(Item ledger) {
                         + " and then " + (layer.isEmpty() ? "all others" : layer) + ", and restore again");
     }
 
-    private MeanderException notEmpty(long items) { return conflict((layer.isEmpty() ? "the cluster" : "the layer " + layer) + " has " + items + (items == 1 ? " item" : " items")
+    private MeanderException notEmpty(long items) {
+        return conflict((layer.isEmpty() ? "the cluster" : "the layer " + layer) + " has " + items
+                + (items == 1 ? " item" : " items")
                 + ", and a restore needs an empty one. Nothing was written, and no restore is left to resume:"
                 + " one that was interrupted in its last step is complete");
     }

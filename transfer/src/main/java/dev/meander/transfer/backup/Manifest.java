@@ -1,26 +1,18 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.transfer.SealedJson;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import dev.meander.client.MeanderClient;
+import dev.meander.transfer.SealedJson;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Describes one share of a backup. It is written first, as a plan, and again with its parts once they are all on disk.
@@ -61,7 +53,7 @@ record Manifest(
 
     static Manifest read(Path dir, Share share) throws IOException {
         Path file = dir.resolve(share.manifestFile());
-Manifest manifest = JSON.read(file, Manifest.class);
+        Manifest manifest = JSON.read(file, Manifest.class);
         if (!manifest.share.equals(share)) {
             throw new IllegalArgumentException(file + " is the manifest of share " + manifest.share);
         }

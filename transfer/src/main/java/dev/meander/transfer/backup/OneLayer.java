@@ -1,32 +1,37 @@
 package dev.meander.transfer.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
+import dev.meander.protocol.ItemName;
+import dev.meander.transfer.Row;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import dev.meander.protocol.ItemName;
 import java.util.List;
 import java.util.Optional;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.base.Utf8;
-import static com.google.common.base.Preconditions.checkArgument;
-import dev.meander.transfer.Row;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The items of one layer of a source, for another layer or the same. */
 public record OneLayer(Source whole, String layer, String into) implements Source {
     public OneLayer {
         for (String name : List.of(layer, into)) {
-            checkArgument(!name.isEmpty() && Utf8.encodedLength(name) <= ItemName.MAX_LAYER_BYTES, "a layer is 1 to 128 bytes of UTF-8");
+            checkArgument(
+                    !name.isEmpty() && Utf8.encodedLength(name) <= ItemName.MAX_LAYER_BYTES,
+                    "a layer is 1 to 128 bytes of UTF-8");
             checkArgument(!name.equals(Ledger.LAYER), "the layer %s is for restores alone", name);
         }
     }
 
     @Override
     public String id() {
-        return Hashing.sha256().hashString(whole.id() + layer.length() + ":" + layer + into, UTF_8).toString();
+        return Hashing.sha256()
+                .hashString(whole.id() + layer.length() + ":" + layer + into, UTF_8)
+                .toString();
     }
 
     @Override
@@ -39,8 +44,6 @@ public record OneLayer(Source whole, String layer, String into) implements Sourc
         return whole.parts();
     }
 
-    
-
     /** A misspelt layer, or a time after its drop, must not pass for a restore that has succeeded. */
     @Override
     public void prepare(IntPredicate wanted) throws IOException {
@@ -49,7 +52,11 @@ public record OneLayer(Source whole, String layer, String into) implements Sourc
         for (int part = 0; part < parts() && !found.get(); part++) {
             read(part, _ -> found.set(true));
         }
-        checkArgument(found.get(), "the layer %s has no item %s", layer, time().map(time -> "at " + time).orElse("in this backup"));
+        checkArgument(
+                found.get(),
+                "the layer %s has no item %s",
+                layer,
+                time().map(time -> "at " + time).orElse("in this backup"));
     }
 
     @Override

@@ -1,22 +1,22 @@
 package dev.meander.transfer.backup;
 
-import dev.meander.client.Outcome;
-import dev.meander.client.Write;
-import java.time.Instant;
-import java.util.Optional;
-import dev.meander.transfer.Sample;
-import java.util.concurrent.atomic.LongAdder;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
+import dev.meander.client.Outcome;
+import dev.meander.client.Write;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.transfer.Layout;
 import dev.meander.transfer.Loader;
 import dev.meander.transfer.Retry;
+import dev.meander.transfer.Sample;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,9 +42,11 @@ public final class Restore {
     }
 
     /** The time that an unfinished restore from an archive is of. */
-public static Optional<Instant> timeUnderWay(MeanderClient client) { return Ledger.timeUnderWay(client); }
+    public static Optional<Instant> timeUnderWay(MeanderClient client) {
+        return Ledger.timeUnderWay(client);
+    }
 
-/**
+    /**
      * Gives how many parts the other shares have left to do. With none, the restore is complete.
      *
      * @throws MeanderException with {@code CONFLICT} if the cluster has items that are not from this restore
@@ -56,10 +58,10 @@ public static Optional<Instant> timeUnderWay(MeanderClient client) { return Ledg
             int servers = client.readMap(ClusterMap::serverCount);
             Retry retry = new Retry(servers);
             Ledger ledger = new Ledger(client, backup);
-// Preparing may take long, so a cluster that is not empty fails first.
-retry.run(ledger::probe);
-backup.prepare(part -> part == 0 || isOwn(part));
-Sample sample = backup.sample();
+            // Preparing may take long, so a cluster that is not empty fails first.
+            retry.run(ledger::probe);
+            backup.prepare(part -> part == 0 || isOwn(part));
+            Sample sample = backup.sample();
             Ledger.Progress progress = retry.call(ledger::open);
             long number = progress.number();
             BitSet done = progress.done().get(0, parts);
@@ -69,11 +71,20 @@ Sample sample = backup.sample();
                     .toList();
             if (!done.isEmpty()) {
                 notes.accept("Resuming: " + done.cardinality() + " of " + parts + " parts are restored.");
-            } else if (sample.bytes() >= MIN_LAYOUT_BYTES) { layOut(client, sample); }
+            } else if (sample.bytes() >= MIN_LAYOUT_BYTES) {
+                layOut(client, sample);
+            }
             tally.expect(sample.items() * own.size() / parts);
             AtomicInteger left = new AtomicInteger(parts - done.cardinality());
             Workers.each(threads, own, connect, (sender, part) -> {
-                long lasting = part < backup.parts() ? load(sender, servers, new Loader.Portion(slices(), Math.min(threads, own.size())), number, part) : 0;
+                long lasting = part < backup.parts()
+                        ? load(
+                                sender,
+                                servers,
+                                new Loader.Portion(slices(), Math.min(threads, own.size())),
+                                number,
+                                part)
+                        : 0;
                 left.accumulateAndGet(
                         parts
                                 - retry.call(() -> ledger.mark(progress, part, lasting))
@@ -91,36 +102,53 @@ Sample sample = backup.sample();
     }
 
     /**
- * In place of {@link #run}, for a layer that is in use: adds the items that it lacks, and closes nothing. It keeps no ledger, since it is safe
- * to repeat. Gives how many items it has left as they were.
- */
-public long addMissing(int threads) throws IOException {
- backup.prepare(this::isOwn);
- List<Integer> own = IntStream.range(0, backup.parts()).filter(this::isOwn).boxed().toList();
- LongAdder present = new LongAdder();
- Workers.each(threads, own, connect, (client, part) -> {
-   LongAdder found = new LongAdder();
-   Loader.Sender sender = (writes, _) -> client.async().batch(writes.stream().map(Write::ifAbsent).toList()).thenApply(outcomes -> outcomes.stream().map(outcome -> {
-       MeanderException error = outcome.error();
-       if (error == null || error.code() != ErrorCode.CONFLICT) { return outcome; }
-       found.increment();
-       return new Outcome(0, true, null);
-   }).toList());
-   Loader loader = new Loader(List.of(sender), client.readMap(ClusterMap::serverCount), new Loader.Portion(slices(), threads), (_, why) -> why + ". It is safe to run the same command again");
-   backup.read(part, loader);
-   loader.finish();
-   tally.add(loader.saved() - found.sum());
-   present.add(found.sum());
- });
- return present.sum();
-}
+     * In place of {@link #run}, for a layer that is in use: adds the items that it lacks, and closes nothing. It keeps no ledger, since it is safe
+     * to repeat. Gives how many items it has left as they were.
+     */
+    public long addMissing(int threads) throws IOException {
+        backup.prepare(this::isOwn);
+        List<Integer> own =
+                IntStream.range(0, backup.parts()).filter(this::isOwn).boxed().toList();
+        LongAdder present = new LongAdder();
+        Workers.each(threads, own, connect, (client, part) -> {
+            LongAdder found = new LongAdder();
+            Loader.Sender sender = (writes, _) -> client.async()
+                    .batch(writes.stream().map(Write::ifAbsent).toList())
+                    .thenApply(outcomes -> outcomes.stream()
+                            .map(outcome -> {
+                                MeanderException error = outcome.error();
+                                if (error == null || error.code() != ErrorCode.CONFLICT) {
+                                    return outcome;
+                                }
+                                found.increment();
+                                return new Outcome(0, true, null);
+                            })
+                            .toList());
+            Loader loader = new Loader(
+                    List.of(sender),
+                    client.readMap(ClusterMap::serverCount),
+                    new Loader.Portion(slices(), threads),
+                    (_, why) -> why + ". It is safe to run the same command again");
+            backup.read(part, loader);
+            loader.finish();
+            tally.add(loader.saved() - found.sum());
+            present.add(found.sum());
+        });
+        return present.sum();
+    }
 
-private boolean isOwn(int part) { return part % share.of() == share.number() - 1; }
+    private boolean isOwn(int part) {
+        return part % share.of() == share.number() - 1;
+    }
 
-/** In another layer, the names of one part have any hash. */
-private int slices() { return backup instanceof OneLayer one && !one.layer().equals(one.into()) ? 1 : backup.parts(); }
+    /** In another layer, the names of one part have any hash. */
+    private int slices() {
+        return backup instanceof OneLayer one && !one.layer().equals(one.into()) ? 1 : backup.parts();
+    }
 
-private void layOut(MeanderClient client, Sample sample) { try { Layout.prepare(client, sample);
+    private void layOut(MeanderClient client, Sample sample) {
+        try {
+            Layout.prepare(client, sample);
         } catch (MeanderException e) {
             if (e.code() == ErrorCode.UNAUTHORIZED) {
                 throw e;
@@ -130,7 +158,7 @@ private void layOut(MeanderClient client, Sample sample) { try { Layout.prepare(
     }
 
     /** Gives how many of its items never expire. */
-private long load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
+    private long load(MeanderClient client, int servers, Loader.Portion portion, long number, int part)
             throws IOException {
         Loader.Sender sender = (writes, packed) -> Loader.Sender.of(client.async())
                 .send(writes.stream().map(write -> write.restoring(number)).toList(), packed);
@@ -139,6 +167,10 @@ private long load(MeanderClient client, int servers, Loader.Portion portion, lon
                 servers,
                 portion,
                 (_, why) -> why + ". If the restore is unfinished, run the same command again to resume");
-        LongAdder lasting = new LongAdder(); backup.read(part, loader.andThen(row -> lasting.add(row.ttl() == null ? 1 : 0))); loader.finish(); tally.add(loader.saved()); return lasting.sum();
+        LongAdder lasting = new LongAdder();
+        backup.read(part, loader.andThen(row -> lasting.add(row.ttl() == null ? 1 : 0)));
+        loader.finish();
+        tally.add(loader.saved());
+        return lasting.sum();
     }
 }

@@ -1,19 +1,19 @@
 package dev.meander.transfer.backup;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.function.IntPredicate;
-import java.util.List;
-import java.util.Optional;
-import dev.meander.protocol.RequestLimits;
-import dev.meander.transfer.Sample;
-import dev.meander.transfer.Row;
+import com.google.common.collect.Comparators;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
-import com.google.common.collect.Comparators;
+import dev.meander.protocol.RequestLimits;
+import dev.meander.transfer.Row;
+import dev.meander.transfer.Sample;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** What a restore loads: items in parts, each of which has the names that hash into one slice. */
 public interface Source {
@@ -26,8 +26,6 @@ public interface Source {
     }
 
     int parts();
-
-    
 
     /** How many of its items never expire, if it knows that without reading them. Otherwise 0. */
     default long lasting() {
@@ -57,6 +55,15 @@ public interface Source {
         Duration ttl = item.timeLeft() == null ? null : Comparators.min(item.timeLeft(), RequestLimits.MAX_TTL);
         Write write = Write.put(layer, item.id(), item.lat(), item.lon(), item.value());
         write = item.fields().isEmpty() ? write : write.fields(item.fields());
-        return new Row(line, layer, item.id(), item.lat(), item.lon(), item.value(), item.fields(), ttl, ttl == null ? write : write.ttl(ttl));
+        return new Row(
+                line,
+                layer,
+                item.id(),
+                item.lat(),
+                item.lon(),
+                item.value(),
+                item.fields(),
+                ttl,
+                ttl == null ? write : write.ttl(ttl));
     }
 }

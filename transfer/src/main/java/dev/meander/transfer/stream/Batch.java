@@ -1,6 +1,7 @@
 package dev.meander.transfer.stream;
 
 import dev.meander.client.RecordPage;
+
 /**
  * The next changes of a stream. Both times are by the reader's wall clock, in milliseconds since 1970.
  *

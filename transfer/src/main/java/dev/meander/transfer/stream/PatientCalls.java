@@ -1,12 +1,12 @@
 package dev.meander.transfer.stream;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.MeanderException;
+import dev.meander.protocol.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import dev.meander.client.ErrorCode;
-import dev.meander.client.MeanderException;
 import java.util.function.Supplier;
-import dev.meander.protocol.Loop;
 
 /** Makes the calls of a job that runs until it is stopped, and repeats them through outages of any length. For one loop. */
 public final class PatientCalls {
@@ -34,7 +34,9 @@ public final class PatientCalls {
 
     /** Any failure that is not passing ends the job. */
     public <T> void call(Supplier<CompletableFuture<T>> call, Consumer<T> then) {
-        call(call, then, expired -> { throw expired; });
+        call(call, then, expired -> {
+            throw expired;
+        });
     }
 
     /** Likewise, but for that of a cursor which has expired. */
@@ -42,27 +44,32 @@ public final class PatientCalls {
         attempt(call, then, expired, false);
     }
 
-    private <T> void attempt(Supplier<CompletableFuture<T>> call, Consumer<T> then, Consumer<MeanderException> expired, boolean hasFailed) {
-        var _ = call.get().whenComplete((result, thrown) -> loop.execute(() -> guarded(() -> {
-            Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-            if (failure instanceof MeanderException error && isPassing(error.code())) {
-                if (!hasFailed && failing++ == 0) {
-                    note("Waiting for the cluster: " + error.getMessage());
-                }
-                after(RETRY_NANOS, () -> attempt(call, then, expired, true));
-                return;
-            }
-            if (hasFailed && --failing == 0) {
-                note("The cluster answers again.");
-            }
-            if (failure == null) {
-                then.accept(result);
-            } else if (failure instanceof MeanderException error && error.code() == ErrorCode.CURSOR_EXPIRED) {
-                expired.accept(error);
-            } else {
-                ended.completeExceptionally(failure);
-            }
-        })));
+    private <T> void attempt(
+            Supplier<CompletableFuture<T>> call,
+            Consumer<T> then,
+            Consumer<MeanderException> expired,
+            boolean hasFailed) {
+        var _ = call.get()
+                .whenComplete((result, thrown) -> loop.execute(() -> guarded(() -> {
+                    Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+                    if (failure instanceof MeanderException error && isPassing(error.code())) {
+                        if (!hasFailed && failing++ == 0) {
+                            note("Waiting for the cluster: " + error.getMessage());
+                        }
+                        after(RETRY_NANOS, () -> attempt(call, then, expired, true));
+                        return;
+                    }
+                    if (hasFailed && --failing == 0) {
+                        note("The cluster answers again.");
+                    }
+                    if (failure == null) {
+                        then.accept(result);
+                    } else if (failure instanceof MeanderException error && error.code() == ErrorCode.CURSOR_EXPIRED) {
+                        expired.accept(error);
+                    } else {
+                        ended.completeExceptionally(failure);
+                    }
+                })));
     }
 
     private static boolean isPassing(ErrorCode code) {

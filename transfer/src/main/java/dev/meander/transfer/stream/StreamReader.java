@@ -1,11 +1,11 @@
 package dev.meander.transfer.stream;
 
-import java.util.ArrayDeque;
 import dev.meander.client.AsyncClient;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import dev.meander.client.RecordPage;
 import dev.meander.client.Feed;
+import dev.meander.client.RecordPage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one chain of cursors, hands each page to a sink, and tells the cluster what the sink no longer needs.
@@ -46,7 +46,7 @@ public final class StreamReader {
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     private long completeUntilMillis;
     private long lastMillis;
-private boolean holding;
+    private boolean holding;
 
     /**
      * @param feed says where a chain starts
@@ -81,14 +81,14 @@ private boolean holding;
 
     private void received(RecordPage page, long beganMillis, long beganNanos) {
         long now = wallMillis();
-if (now < lastMillis) {
- // The clock has gone back, and its earlier readings would pass for later times.
- marks.clear();
- completeUntilMillis = 0;
-}
-lastMillis = now;
-boolean dated = page.newest() != 0 && beganMillis <= now;
-if (dated && marks.size() < MAX_MARKS) {
+        if (now < lastMillis) {
+            // The clock has gone back, and its earlier readings would pass for later times.
+            marks.clear();
+            completeUntilMillis = 0;
+        }
+        lastMillis = now;
+        boolean dated = page.newest() != 0 && beganMillis <= now;
+        if (dated && marks.size() < MAX_MARKS) {
             marks.add(new Mark(page.newest(), beganMillis));
         }
         while (!marks.isEmpty() && marks.element().newest <= page.time()) {

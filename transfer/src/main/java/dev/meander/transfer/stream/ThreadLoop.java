@@ -1,17 +1,18 @@
 package dev.meander.transfer.stream;
 
-import java.time.Instant;
-import java.util.random.RandomGenerator;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.time.temporal.ChronoUnit;
 import dev.meander.protocol.Loop;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** A loop on a thread of its own, whose tasks may wait for files. */
 public final class ThreadLoop implements Loop, AutoCloseable {
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("stream").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("stream").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     @Override
     public long nanos() {

@@ -1,27 +1,28 @@
 package dev.meander.transfer.archive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import com.google.protobuf.ByteString;
-import java.nio.file.Files;
-import dev.meander.protocol.HistoryRecord;
-import java.io.IOException;
-import java.time.Instant;
-import dev.meander.protocol.ItemName;
-import java.util.List;
-import java.nio.file.Path;
-import dev.meander.client.RecordPage;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.meander.client.RecordPage;
+import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
-import static java.nio.file.StandardOpenOption.APPEND;
 import dev.meander.transfer.backup.Share;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An archive with a base of one item, and three files of changes with one put each. */
 class ArchiveFilesTest {
@@ -43,7 +44,8 @@ class ArchiveFilesTest {
             Catalog catalog = folder.catalog().withNewBase(page(1), 0);
             Base base = requireNonNull(catalog.unfinished());
             folder.append(base.series(), 0, frame(0));
-            folder.commit(catalog.withUnfinished(base.extended(frame(0), page(1)).passed(frame(1).bytes(), 1000, 1000)));
+            folder.commit(
+                    catalog.withUnfinished(base.extended(frame(0), page(1)).passed(frame(1).bytes(), 1000, 1000)));
         }
         for (int second = 1; second <= 3; second++) {
             append(into, second, true);
@@ -70,12 +72,16 @@ class ArchiveFilesTest {
         write(other);
         for (Path file : files(dir.resolve(Catalog.CHANGES))) {
             byte[] good = Files.readAllBytes(file);
-            for (byte[] bad : List.of(new byte[0], Arrays.copyOf(good, good.length - 1), Files.readAllBytes(other.resolve(dir.relativize(file))))) {
+            for (byte[] bad : List.of(
+                    new byte[0],
+                    Arrays.copyOf(good, good.length - 1),
+                    Files.readAllBytes(other.resolve(dir.relativize(file))))) {
                 Files.write(file, bad);
                 assertThat(new Archive(dir).check()).singleElement().asString().contains(file.toString());
             }
             Files.delete(file);
-            assertThatThrownBy(() -> ids(LAST)).hasMessageContaining(dir.resolve(Catalog.CHANGES).toString());
+            assertThatThrownBy(() -> ids(LAST))
+                    .hasMessageContaining(dir.resolve(Catalog.CHANGES).toString());
             Files.write(file, good);
         }
     }
@@ -129,10 +135,15 @@ class ArchiveFilesTest {
 
     /** Its server's clock is half a second ahead. */
     private static Frame frame(int second) {
-        ItemName name = ItemName.of("bikes".getBytes(UTF_8), Integer.toString(second).getBytes(UTF_8));
+        ItemName name =
+                ItemName.of("bikes".getBytes(UTF_8), Integer.toString(second).getBytes(UTF_8));
         byte[] row = Rows.of(name, 1, 2, 1 + second, ByteString.EMPTY, ByteString.EMPTY);
         long millis = 1000L * second;
-        return new Frame(millis, millis, millis, List.of(HistoryRecord.put(second, 0, name, row, HistoryRecord.NO_ORIGIN, 1000 * (millis + 500))));
+        return new Frame(
+                millis,
+                millis,
+                millis,
+                List.of(HistoryRecord.put(second, 0, name, row, HistoryRecord.NO_ORIGIN, 1000 * (millis + 500))));
     }
 
     private static RecordPage page(int second) {
@@ -141,7 +152,9 @@ class ArchiveFilesTest {
 
     private static List<Path> files(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
-            return files.filter(file -> Files.isRegularFile(file) && !file.endsWith("archive.lock")).sorted().toList();
+            return files.filter(file -> Files.isRegularFile(file) && !file.endsWith("archive.lock"))
+                    .sorted()
+                    .toList();
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.meander.client.internal.feed;
 
-import dev.meander.protocol.Protocol;
 import com.google.common.math.IntMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
@@ -10,6 +9,7 @@ import dev.meander.client.internal.routing.Peer;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import dev.meander.protocol.HistoryRecord;
+import dev.meander.protocol.Protocol;
 import dev.meander.wire.FeedPosition;
 import dev.meander.wire.HistoryReply;
 import dev.meander.wire.HistoryRequest;
@@ -91,7 +91,8 @@ final class Interval {
     HistoryRequest.Builder request(int servers) {
         int share = (int) Math.min(MAX_BYTES, scope.options.maxAnswerBytes() / 4) / servers;
         return question.toBuilder()
-                .setTimeline(position.getTimeline()).setDropTimes(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
+                .setTimeline(position.getTimeline())
+                .setDropTimes(scope.cluster.feed.clusterVersion() >= Protocol.SINCE_0_7)
                 .setLastRecord(ofAllGround ? position.getLastRecord() : 0)
                 .setUntil(through)
                 .setAtLeast(Math.min(through, question.getAtLeast()))

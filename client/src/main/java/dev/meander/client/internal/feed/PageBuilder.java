@@ -1,8 +1,5 @@
 package dev.meander.client.internal.feed;
 
-import java.time.Instant;
-import dev.meander.protocol.Rows;
-import java.time.temporal.ChronoUnit;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
@@ -11,20 +8,27 @@ import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
+import dev.meander.protocol.Rows;
 import dev.meander.wire.FeedPosition;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Turns records into the changes of one page, and moves the position past them. */
 final class PageBuilder {
-/** What a page has for its changes. */
-enum Form { CHANGES, ITEMIZED_CHANGES, RECORDS }
+    /** What a page has for its changes. */
+    enum Form {
+        CHANGES,
+        ITEMIZED_CHANGES,
+        RECORDS
+    }
 
     private static final long MAX_BYTES = 16 << 20;
 
-/** What a record takes in memory beyond its bytes. */
-private static final long RECORD_BYTES = 48;
+    /** What a record takes in memory beyond its bytes. */
+    private static final long RECORD_BYTES = 48;
 
     /** With more layers being dropped at once, a drop may come again. That does no harm: its layer has no change in between. */
     private static final int REMEMBERED_DROPS = 16;
@@ -32,14 +36,14 @@ private static final long RECORD_BYTES = 48;
     final boolean itemized;
 
     private final boolean keepsRecords;
-private final FeedSpec feed;
+    private final FeedSpec feed;
     private final FeedPosition.Builder position;
     private final int limit;
     private final long maxHeapBytes;
     private final LongSupplier timeMillis;
     private final List<ItemChange> changes = new ArrayList<>();
     private final List<HistoryRecord> records = new ArrayList<>();
-private final List<FeedPosition> positions = new ArrayList<>();
+    private final List<FeedPosition> positions = new ArrayList<>();
     private FeedPosition marked;
     private long storedBytes;
     private long heapBytes;
@@ -49,12 +53,15 @@ private final List<FeedPosition> positions = new ArrayList<>();
         this.position = position;
         this.limit = limit;
         this.itemized = form == Form.ITEMIZED_CHANGES;
-this.keepsRecords = form == Form.RECORDS;
+        this.keepsRecords = form == Form.RECORDS;
         this.marked = position.build();
         this.maxHeapBytes = scope.options.maxAnswerBytes() / 4;
         this.timeMillis = scope.cluster.peers::timeMillis;
         // Timers and requests of earlier rounds may keep this object, which is then no longer counted.
-        scope.onRelease(() -> { changes.clear(); records.clear(); });
+        scope.onRelease(() -> {
+            changes.clear();
+            records.clear();
+        });
     }
 
     /** Takes all records from the position up to that time, in order. False if they did not all fit. */
@@ -92,23 +99,25 @@ this.keepsRecords = form == Form.RECORDS;
     }
 
     /** Of a snapshot. */
-void addRow(ItemName name, byte[] row) {
- if (keepsRecords) {
-   keep(HistoryRecord.put(0, 0, name, row, HistoryRecord.NO_ORIGIN, 0));
- } else {
-   addPut(name, row, Rows.version(row, 0));
- }
-}
+    void addRow(ItemName name, byte[] row) {
+        if (keepsRecords) {
+            keep(HistoryRecord.put(0, 0, name, row, HistoryRecord.NO_ORIGIN, 0));
+        } else {
+            addPut(name, row, Rows.version(row, 0));
+        }
+    }
 
-private void keep(HistoryRecord record) {
- records.add(record);
- storedBytes += record.length();
- heapBytes += RECORD_BYTES + record.length();
-}
+    private void keep(HistoryRecord record) {
+        records.add(record);
+        storedBytes += record.length();
+        heapBytes += RECORD_BYTES + record.length();
+    }
 
-private static Instant instant(long micros) { return Instant.EPOCH.plus(micros, ChronoUnit.MICROS); }
+    private static Instant instant(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
 
-private void addPut(ItemName name, byte[] row, long wallMicros) {
+    private void addPut(ItemName name, byte[] row, long wallMicros) {
         if (feed.contains(row)) {
             Item item = StoredRows.item(name, row, timeMillis.getAsLong());
             changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item, instant(wallMicros)));
@@ -141,9 +150,11 @@ private void addPut(ItemName name, byte[] row, long wallMicros) {
         return List.copyOf(changes);
     }
 
-    List<HistoryRecord> records() { return List.copyOf(records); }
+    List<HistoryRecord> records() {
+        return List.copyOf(records);
+    }
 
-/** They get the milestone that the position has now. */
+    /** They get the milestone that the position has now. */
     List<String> cursors() {
         return positions.stream()
                 .map(at -> position.hasMilestone()
@@ -155,7 +166,8 @@ private void addPut(ItemName name, byte[] row, long wallMicros) {
 
     /** Begins again, from the position. */
     void clear() {
-        changes.clear(); records.clear();
+        changes.clear();
+        records.clear();
         positions.clear();
         marked = position.build();
         storedBytes = 0;
@@ -163,10 +175,12 @@ private void addPut(ItemName name, byte[] row, long wallMicros) {
     }
 
     private void add(HistoryRecord record) {
-if (keepsRecords) {
-  if (record.isOfItem() || record.foundItems()) { keep(record); }
-  return;
-}
+        if (keepsRecords) {
+            if (record.isOfItem() || record.foundItems()) {
+                keep(record);
+            }
+            return;
+        }
         switch (record.kind()) {
             case PUT -> addPut(record.name(), record.row(), record.wallMicros());
             case DELETE, ERASE -> addRemoval(Op.DELETE, record);
@@ -179,7 +193,8 @@ if (keepsRecords) {
     private void addRemoval(Op op, HistoryRecord record) {
         if (feed.contains(record.row())) {
             ItemName name = record.name();
-            changes.add(new ItemChange(op, name.layer(), name.id(), record.version(), null, instant(record.wallMicros())));
+            changes.add(
+                    new ItemChange(op, name.layer(), name.id(), record.version(), null, instant(record.wallMicros())));
             storedBytes += record.length();
             heapBytes += Outbox.bytesOf(null) + record.length();
         }
@@ -193,7 +208,8 @@ if (keepsRecords) {
             int kept = feed.layers().size() == 1 ? 0 : REMEMBERED_DROPS - 1;
             List<Long> recent = List.copyOf(given.subList(Math.max(0, given.size() - kept), given.size()));
             position.clearDrops().addAllDrops(recent).addDrops(drop);
-            changes.add(new ItemChange(Op.DROP, record.layer(), "", record.version(), null, instant(record.wallMicros())));
+            changes.add(
+                    new ItemChange(Op.DROP, record.layer(), "", record.version(), null, instant(record.wallMicros())));
         }
     }
 }

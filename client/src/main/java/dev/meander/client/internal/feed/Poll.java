@@ -1,12 +1,11 @@
 package dev.meander.client.internal.feed;
 
-import java.util.function.BiFunction;
-import dev.meander.client.RecordPage;
-import dev.meander.client.internal.call.Checks;
 import com.google.common.math.LongMath;
 import dev.meander.client.ChangePage;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.RecordPage;
 import dev.meander.client.internal.call.AwaitMap;
+import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.geo.Span;
@@ -16,6 +15,7 @@ import dev.meander.wire.HistoryRequest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -54,7 +54,8 @@ public final class Poll {
             FeedSpec feed,
             FeedPosition.Builder position,
             PageBuilder page,
-            Duration wait, BiConsumer<Poll, Boolean> done) {
+            Duration wait,
+            BiConsumer<Poll, Boolean> done) {
         this.scope = scope;
         this.feed = feed;
         this.done = done;
@@ -68,27 +69,46 @@ public final class Poll {
     /** Throws at once if the cursor is not one of this feed. Without a cursor, it starts now. */
     public static BiConsumer<Scope, Consumer<ChangePage>> of(
             FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait, boolean itemized) {
- PageBuilder.Form form = itemized ? PageBuilder.Form.ITEMIZED_CHANGES : PageBuilder.Form.CHANGES;
- return of(feed, cursor, snapshot, limit, wait, form, Poll::changes);
-}
+        PageBuilder.Form form = itemized ? PageBuilder.Form.ITEMIZED_CHANGES : PageBuilder.Form.CHANGES;
+        return of(feed, cursor, snapshot, limit, wait, form, Poll::changes);
+    }
 
-/** Likewise, for a feed of all ground. */
-public static BiConsumer<Scope, Consumer<RecordPage>> ofRecords(FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
- if (feed.area() != null) { throw Checks.invalid("a feed of records has no area"); }
- return of(feed, cursor, snapshot, limit, wait, PageBuilder.Form.RECORDS, (poll, more) -> poll.records());
-}
+    /** Likewise, for a feed of all ground. */
+    public static BiConsumer<Scope, Consumer<RecordPage>> ofRecords(
+            FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait) {
+        if (feed.area() != null) {
+            throw Checks.invalid("a feed of records has no area");
+        }
+        return of(feed, cursor, snapshot, limit, wait, PageBuilder.Form.RECORDS, (poll, more) -> poll.records());
+    }
 
-private ChangePage changes(boolean more) { return new ChangePage(page.changes(), FeedCursor.text(position.build()), more, page.cursors()); }
+    private ChangePage changes(boolean more) {
+        return new ChangePage(page.changes(), FeedCursor.text(position.build()), more, page.cursors());
+    }
 
-private RecordPage records() {
- return new RecordPage(page.records(), FeedCursor.text(position.build()), position.getCluster(), position.getTime(), goal, scope.cluster.peers.timeMillis());
-}
+    private RecordPage records() {
+        return new RecordPage(
+                page.records(),
+                FeedCursor.text(position.build()),
+                position.getCluster(),
+                position.getTime(),
+                goal,
+                scope.cluster.peers.timeMillis());
+    }
 
-private static <T> BiConsumer<Scope, Consumer<T>> of(FeedSpec feed, @Nullable String cursor, boolean snapshot, int limit, Duration wait, PageBuilder.Form form, BiFunction<Poll, Boolean, T> result) {
+    private static <T> BiConsumer<Scope, Consumer<T>> of(
+            FeedSpec feed,
+            @Nullable String cursor,
+            boolean snapshot,
+            int limit,
+            Duration wait,
+            PageBuilder.Form form,
+            BiFunction<Poll, Boolean, T> result) {
         FeedPosition.Builder position = cursor == null ? FeedCursor.of(feed) : FeedCursor.parse(cursor, feed);
         return (scope, done) -> {
             PageBuilder page = new PageBuilder(feed, position, limit, form, scope);
-            Poll poll = new Poll(scope, feed, position, page, wait, (ended, more) -> done.accept(result.apply(ended, more)));
+            Poll poll = new Poll(
+                    scope, feed, position, page, wait, (ended, more) -> done.accept(result.apply(ended, more)));
             new AwaitMap(scope, cursor == null ? () -> poll.open(snapshot) : poll::resume).resume();
         };
     }

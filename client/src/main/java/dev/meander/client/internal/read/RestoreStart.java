@@ -15,13 +15,15 @@ public final class RestoreStart {
     private static final int MAX_ASKS = 64;
 
     private final Scope scope;
-    private final long number; private final String layer;
+    private final long number;
+    private final String layer;
     private final Runnable onEnd;
     private final ArrayDeque<Span> unasked;
     private int asks;
 
     /** @param layer the only one that is restored, or empty */
-public RestoreStart(Scope scope, long number, String layer, Runnable onEnd) { this.layer = layer;
+    public RestoreStart(Scope scope, long number, String layer, Runnable onEnd) {
+        this.layer = layer;
         this.scope = scope;
         this.number = number;
         this.onEnd = onEnd;
@@ -34,7 +36,8 @@ public RestoreStart(Scope scope, long number, String layer, Runnable onEnd) { th
             Message request = Message.newBuilder()
                     .setBeginRestore(BeginRestore.newBuilder()
                             .setKey(Wire.of(span.start()))
-                            .setNumber(number).setLayer(layer))
+                            .setNumber(number)
+                            .setLayer(layer))
                     .build();
             asks++;
             new Locate(scope, span.start(), request, reply -> answered(span, reply.getLocateReply())).resume();

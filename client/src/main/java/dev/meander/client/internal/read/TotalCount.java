@@ -19,10 +19,16 @@ public final class TotalCount {
         this.onCount = onCount;
     }
 
-    public void start() { start(""); }
+    public void start() {
+        start("");
+    }
 
-/** With the count of this layer among the figures. */
-public void start(String layer) { LocateRequest question = LocateRequest.newBuilder().setCountItems(true).setCountLayer(layer).build();
+    /** With the count of this layer among the figures. */
+    public void start(String layer) {
+        LocateRequest question = LocateRequest.newBuilder()
+                .setCountItems(true)
+                .setCountLayer(layer)
+                .build();
         new HomeTour(scope, question, (start, reply) -> count += figure.applyAsLong(reply), () -> onCount.accept(count))
                 .start();
     }

@@ -825,7 +825,9 @@ public final class HomeState implements RangeState {
     }
 
     @Override
-    public RestoreFence restoreFence() { return fence; }
+    public RestoreFence restoreFence() {
+        return fence;
+    }
 
     @Override
     public long items() {

@@ -216,7 +216,9 @@ public final class LocateService {
         }
 
         void addIfKnown(HomeState state, ItemName other, LocateReply.Builder found) {
-            if (home.span().contains(other.homeKey()) && state.rows().knows(other) && !state.restoreFence().closes(other.layer())) {
+            if (home.span().contains(other.homeKey())
+                    && state.rows().knows(other)
+                    && !state.restoreFence().closes(other.layer())) {
                 add(state, other, state.table().get(other), found);
             } else {
                 found.addUnanswered(other.toWire());
@@ -227,14 +229,23 @@ public final class LocateService {
             return home.span().contains(key) && leads(home, name) && home.replicated();
         }
 
-/** A restore reads its own layer, and counts what it has loaded by asking for all items together. */
-boolean isClosed() {
- RestoreFence fence = home.state().restoreFence();
- if (!fence.isRaised()) { return false; }
- if (name != null) { return fence.closes(name.layer()); }
- if (fence.onlyLayer().isEmpty()) { return countsLayers() || !request.getCountItems(); }
- return !request.getCountItems() && (countsLayers() ? fence.closes(request.getCountLayer()) : fence.closesAny(request.getOnlyLayersList()));
-}
+        /** A restore reads its own layer, and counts what it has loaded by asking for all items together. */
+        boolean isClosed() {
+            RestoreFence fence = home.state().restoreFence();
+            if (!fence.isRaised()) {
+                return false;
+            }
+            if (name != null) {
+                return fence.closes(name.layer());
+            }
+            if (fence.onlyLayer().isEmpty()) {
+                return countsLayers() || !request.getCountItems();
+            }
+            return !request.getCountItems()
+                    && (countsLayers()
+                            ? fence.closes(request.getCountLayer())
+                            : fence.closesAny(request.getOnlyLayersList()));
+        }
 
         boolean isAnswerable(HomeState state, Key readUpTo) {
             if (name != null) {
@@ -297,9 +308,11 @@ boolean isClosed() {
             listLayers(state.counts(), request.getAfter(), reply);
         }
         for (int i = reply.getLayersCount() - 1; i >= 0 && state.isInRestore() && !request.getCountItems(); i--) {
- if (state.restoreFence().closes(reply.getLayers(i).getLayer())) { reply.removeLayers(i); }
-}
-if (!request.getCountLayer().isEmpty()) {
+            if (state.restoreFence().closes(reply.getLayers(i).getLayer())) {
+                reply.removeLayers(i);
+            }
+        }
+        if (!request.getCountLayer().isEmpty()) {
             reply.setCount(state.counts().of(request.getCountLayer()));
         }
         reply.setItems(state.items())

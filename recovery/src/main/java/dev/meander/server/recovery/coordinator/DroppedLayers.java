@@ -106,14 +106,21 @@ final class DroppedLayers {
 
     /** A restore ends with a drop. One that is open only in a copy may have ended since, so it is not passed on. */
     private CompletableFuture<Void> shareRestores(Session session, RangeMetas ranges) {
-        long open = 0; String layer = "";
+        long open = 0;
+        String layer = "";
         long ended = cuts.getOrDefault(LayerNames.RESTORE, 0L);
         for (RecoveryReply home : ranges.in(Span.HOMES)) {
-            if (!RangeMetas.isRevived(home) && home.getMeta().getRestoreOpen() > open) { open = home.getMeta().getRestoreOpen(); layer = home.getMeta().getRestoreLayer(); }
+            if (!RangeMetas.isRevived(home) && home.getMeta().getRestoreOpen() > open) {
+                open = home.getMeta().getRestoreOpen();
+                layer = home.getMeta().getRestoreLayer();
+            }
             ended = Math.max(ended, home.getMeta().getRestoreEnded());
         }
         RecoveryRequest.Builder request = RecoveryRequest.newBuilder()
-                .setMend(HomeMend.newBuilder().setRestoreOpen(open).setRestoreLayer(layer).setRestoreEnded(ended));
+                .setMend(HomeMend.newBuilder()
+                        .setRestoreOpen(open)
+                        .setRestoreLayer(layer)
+                        .setRestoreEnded(ended));
         List<Span> told = new ArrayList<>(Mending.within(session.revived(), Span.HOMES));
         // No ground is closed at cluster version 2, and its servers would refuse this.
         if (ranges.in(Span.GROUND).stream().anyMatch(ground -> ground.getMeta().getRestoreOpen() != 0)) {

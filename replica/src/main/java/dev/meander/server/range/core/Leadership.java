@@ -605,9 +605,11 @@ public final class Leadership {
         }
 
         @Override
-public boolean hasReaders() { return replica.changingState().history().log().hasReaders(); }
+        public boolean hasReaders() {
+            return replica.changingState().history().log().hasReaders();
+        }
 
-@Override
+        @Override
         public long absorbedLayers() {
             RangeDescriptor range = replica.descriptor();
             Replica right = range.hasMerge() ? host.neighbour(range.getMerge().getRight()) : null;

@@ -265,7 +265,8 @@ public final class Replica implements Member {
     public RangeLoad load() {
         RangeLoad.Builder load =
                 RangeLoad.newBuilder().setRange(id()).setItems(state.items()).setBytes(state.bytes());
-        load.setInRestore(state.isInRestore()).setRestoreLayer(state.restoreFence().onlyLayer());
+        load.setInRestore(state.isInRestore())
+                .setRestoreLayer(state.restoreFence().onlyLayer());
         leadership().ifPresent(leader -> leader.splitPolicy.describe(load, leader.readMicros()));
         return load.build();
     }

@@ -224,11 +224,12 @@ public final class Coverage {
     }
 
     /** Lets tenures go after one or two retention times, even if no block does, but not past the time that is held. */
-boolean age(long nowMillis, long retentionMillis, long held) {
+    boolean age(long nowMillis, long retentionMillis, long held) {
         if (nowMillis - agingSinceMillis <= retentionMillis) {
             return false;
         }
-        boolean changed = trim(Math.min(agingTime, held)); outdate(Math.min(agingTime, held));
+        boolean changed = trim(Math.min(agingTime, held));
+        outdate(Math.min(agingTime, held));
         agingSinceMillis = nowMillis;
         agingTime = all().mapToLong(Coverage::latest).max().orElse(0);
         return changed;

@@ -1,7 +1,7 @@
 package dev.meander.server.range.history;
 
-import dev.meander.protocol.Protocol;
 import dev.meander.protocol.CausalClock;
+import dev.meander.protocol.Protocol;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
@@ -28,8 +28,8 @@ public final class HistoryLeader {
         /** By the monotonic clock. */
         long leaseAskedNanos();
 
-/** Whether the cluster has a named reader. */
-boolean hasReaders();
+        /** Whether the cluster has a named reader. */
+        boolean hasReaders();
     }
 
     private record Proposed(long index, long time) {}
@@ -90,9 +90,12 @@ boolean hasReaders();
                 .setTime(clock.now())
                 .setStart(wanted)
                 .setThorough(true);
-        if (services.version().current() >= Protocol.SINCE_0_7) { mark.setWallUs(services.loop().wallMicros()); }
-long now = services.loop().nanos(); if (replica.descriptor().hasMerge() || range.hasReaders()) {
-// Nobody here knows which of the neighbour's layers are being read. A named reader needs them all.
+        if (services.version().current() >= Protocol.SINCE_0_7) {
+            mark.setWallUs(services.loop().wallMicros());
+        }
+        long now = services.loop().nanos();
+        if (replica.descriptor().hasMerge() || range.hasReaders()) {
+            // Nobody here knows which of the neighbour's layers are being read. A named reader needs them all.
             periodStartNanos = now;
         } else if (now - periodStartNanos > services.settings().nanos(Setting.HISTORY_RETENTION_MS)) {
             mark.setStop(range.layers() & ~read);

@@ -47,9 +47,9 @@ public final class HistoryLog implements RangeHistory.Log {
     private static final int MIN_BLOCK_BYTES = 1 << 10;
     private static final int BLOCKS_WHEN_FULL = 4096;
     /** Only held records fill so many. Further blocks are larger, or the ids would run out. */
-private static final int MANY_BLOCKS = 2 * BLOCKS_WHEN_FULL;
+    private static final int MANY_BLOCKS = 2 * BLOCKS_WHEN_FULL;
 
-private static final int CACHED_BLOCKS = 16;
+    private static final int CACHED_BLOCKS = 16;
     private static final int BLOCKS_PER_RETENTION = 16;
     private static final int MAX_MEASURING_BYTES = 16 << 20;
 
@@ -59,7 +59,7 @@ private static final int CACHED_BLOCKS = 16;
     private final long retentionMillis;
     private final int blockBytes;
     private final Coverage coverage;
-private final Holds holds;
+    private final Holds holds;
 
     /** In the order of the file. Only the last takes records, and only it may be empty. */
     private final NavigableSet<Block> blocks = new TreeSet<>(Comparator.comparingLong(block -> block.serial));
@@ -88,9 +88,10 @@ private final Holds holds;
         this.maxBytes = services.settings().get(Setting.HISTORY_MB) << 20;
         this.retentionMillis = services.settings().get(Setting.HISTORY_RETENTION_MS);
         this.blockBytes = (int) Math.max(MIN_BLOCK_BYTES, maxBytes / BLOCKS_WHEN_FULL);
-        HistoryCoverage covered = Protos.parse(HistoryCoverage.parser(), saved.getOrDefault(COVERAGE_RECORD, new byte[0]));
-this.coverage = new Coverage(covered);
-this.holds = new Holds(services.settings(), disk, covered.getReaderTimesList());
+        HistoryCoverage covered =
+                Protos.parse(HistoryCoverage.parser(), saved.getOrDefault(COVERAGE_RECORD, new byte[0]));
+        this.coverage = new Coverage(covered);
+        this.holds = new Holds(services.settings(), disk, covered.getReaderTimesList());
         saved.entrySet().stream()
                 .filter(record -> record.getKey() >= MAX_BLOCKS)
                 .map(record -> new Block(Protos.parse(HistoryBlock.parser(), record.getValue())))
@@ -138,14 +139,18 @@ this.holds = new Holds(services.settings(), disk, covered.getReaderTimesList());
     }
 
     @Override
-public boolean hasReaders() { return !holds.times().isEmpty(); }
+    public boolean hasReaders() {
+        return !holds.times().isEmpty();
+    }
 
-/** Takes the times of all named readers. They are saved, since a start may not hear them again before old blocks go. */
-public void holdFor(List<Long> readerTimes, Changes changes) {
- if (holds.learn(readerTimes)) { saveCoverage(changes); }
-}
+    /** Takes the times of all named readers. They are saved, since a start may not hear them again before old blocks go. */
+    public void holdFor(List<Long> readerTimes, Changes changes) {
+        if (holds.learn(readerTimes)) {
+            saveCoverage(changes);
+        }
+    }
 
-public Coverage coverage() {
+    public Coverage coverage() {
         return coverage;
     }
 
@@ -298,7 +303,8 @@ public Coverage coverage() {
         long now = millis();
         if (blocks.getLast().length() == 0) {
             openedMillis = now;
-        } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION && !isStretched()) { openBlock(end());
+        } else if (now - openedMillis > retentionMillis / BLOCKS_PER_RETENTION && !isStretched()) {
+            openBlock(end());
         }
         while (cachedBytes > (long) CACHED_BLOCKS * blockBytes
                 && cached.size() > 1
@@ -310,13 +316,16 @@ public Coverage coverage() {
         }
         boolean diskHasRoom = disk.hasRoom() || disk.awaitsRoom();
         long held = holds.after(bytes, coverage.trimmed(HistoryRecord.ALL_LAYERS));
-if (diskHasRoom) { thin(held, changes); }
+        if (diskHasRoom) {
+            thin(held, changes);
+        }
         int before = blocks.size();
         long room = diskHasRoom
                 ? Long.MAX_VALUE
                 : Math.max((long) CACHED_BLOCKS * blockBytes, bytes() - bytes() / BLOCKS_PER_RETENTION);
         for (Block old : blocks.stream()
-                .filter(block -> now - block.savedMillis > retentionMillis && block.maxTime() <= held && isClosed(block))
+                .filter(block ->
+                        now - block.savedMillis > retentionMillis && block.maxTime() <= held && isClosed(block))
                 .toList()) {
             coverage.outdate(old.maxTime());
             delete(old, changes);
@@ -334,12 +343,17 @@ if (diskHasRoom) { thin(held, changes); }
 
     private void thin(long held, Changes changes) {
         finishThinning(changes);
-        if (!measure() || thinning != null || bytes <= maxBytes || blocks.stream().noneMatch(block -> block.maxTime() <= held && isClosed(block))) {
+        if (!measure()
+                || thinning != null
+                || bytes <= maxBytes
+                || blocks.stream().noneMatch(block -> block.maxTime() <= held && isClosed(block))) {
             return;
         }
         Thinning next = new Thinning(this, blocks, maxBytes, bytes - maxBytes + (long) CACHED_BLOCKS * blockBytes);
         // Any other block would keep its segment from being freed. And a remnant must move on before its id is needed.
-        closedOldestFirst().takeWhile(block -> block.maxTime() <= held).filter(block -> !block.remnant
+        closedOldestFirst()
+                .takeWhile(block -> block.maxTime() <= held)
+                .filter(block -> !block.remnant
                         || (block.layers() & next.large) != 0
                         || blocks.getLast().serial - block.serial > MAX_BLOCKS / 2)
                 .takeWhile(_ -> next.wantsMore())
@@ -412,11 +426,16 @@ if (diskHasRoom) { thin(held, changes); }
 
     private boolean isTooFullFor(HistoryRecord record) {
         int length = blocks.getLast().length();
-        return length > 0 && length + record.length() > fullBytes(); }
+        return length > 0 && length + record.length() > fullBytes();
+    }
 
-private int fullBytes() { return isStretched() ? (int) Math.max(blockBytes, holds.maxBytes / MANY_BLOCKS) : blockBytes; }
+    private int fullBytes() {
+        return isStretched() ? (int) Math.max(blockBytes, holds.maxBytes / MANY_BLOCKS) : blockBytes;
+    }
 
-private boolean isStretched() { return blocks.size() > MANY_BLOCKS && hasReaders(); }
+    private boolean isStretched() {
+        return blocks.size() > MANY_BLOCKS && hasReaders();
+    }
 
     private boolean isClosed(Block block) {
         return block.isSaved() && !block.equals(blocks.getLast());
@@ -464,7 +483,8 @@ private boolean isStretched() { return blocks.size() > MANY_BLOCKS && hasReaders
         changes.putRecord(
                 COVERAGE_RECORD,
                 coverage.save()
-                        .setExplicit(true).addAllReaderTimes(holds.times())
+                        .setExplicit(true)
+                        .addAllReaderTimes(holds.times())
                         .setOffset(blocks.getFirst().offset)
                         .build()
                         .toByteArray());

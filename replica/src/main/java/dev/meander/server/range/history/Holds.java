@@ -1,9 +1,10 @@
 package dev.meander.server.range.history;
 
-import dev.meander.storage.Disk;
-import java.util.List;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.storage.Disk;
+import java.util.List;
+
 /**
  * How much of one server's history its <em>named readers</em>, such as an archive, still need. Each tells the control range the time
  * up to which it has all records, and servers hear those times with the replies to their reports. A record after any of them is
@@ -40,9 +41,15 @@ final class Holds {
 
     /** The time after which records are held, in a history of this size that is whole from that time on. */
     long after(long bytes, long wholeFrom) {
-        if (times.isEmpty() || bytes > maxBytes || bytes > disk.freeBytes() / FREE_BYTES_PER_BYTE || !disk.hasRoomToSpare()) {
+        if (times.isEmpty()
+                || bytes > maxBytes
+                || bytes > disk.freeBytes() / FREE_BYTES_PER_BYTE
+                || !disk.hasRoomToSpare()) {
             return Long.MAX_VALUE;
         }
-        return times.stream().filter(time -> time >= wholeFrom).min(Long::compare).orElse(Long.MAX_VALUE);
+        return times.stream()
+                .filter(time -> time >= wholeFrom)
+                .min(Long::compare)
+                .orElse(Long.MAX_VALUE);
     }
 }

@@ -24,8 +24,10 @@ public final class RangeHistory {
         /** Adds the new records to the checkpoint. */
         default void save(Changes changes) {}
 
-/** Whether some named reader needs all layers to stay recorded. */
-default boolean hasReaders() { return false; }
+        /** Whether some named reader needs all layers to stay recorded. */
+        default boolean hasReaders() {
+            return false;
+        }
     }
 
     private Log log;
@@ -39,7 +41,7 @@ default boolean hasReaders() { return false; }
     private long entryTime;
 
     private long wallMicros;
-private boolean thorough;
+    private boolean thorough;
     private boolean mending;
 
     public RangeHistory(HistoryState saved, Log log) {
@@ -146,7 +148,7 @@ private boolean thorough;
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
         wallMicros = mark.getWallUs();
-thorough = mark.getThorough();
+        thorough = mark.getThorough();
         mending = mark.getMends();
         long next = (layers | mark.getStart()) & ~mark.getStop();
         long broken = mending ? layers | next : layers ^ next;

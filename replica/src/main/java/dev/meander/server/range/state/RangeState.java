@@ -121,9 +121,13 @@ public interface RangeState {
     }
 
     /** Whether a restore has closed the range: see {@link RestoreFence}. */
-    default boolean isInRestore() { return restoreFence().isRaised(); }
+    default boolean isInRestore() {
+        return restoreFence().isRaised();
+    }
 
-default RestoreFence restoreFence() { return new RestoreFence(RangeMeta.getDefaultInstance()); }
+    default RestoreFence restoreFence() {
+        return new RestoreFence(RangeMeta.getDefaultInstance());
+    }
 
     long items();
 

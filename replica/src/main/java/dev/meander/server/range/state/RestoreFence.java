@@ -1,6 +1,5 @@
 package dev.meander.server.range.state;
 
-import java.util.List;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Wire;
@@ -9,6 +8,7 @@ import dev.meander.server.base.Services;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.RestoreStep;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +35,15 @@ public final class RestoreFence {
     /** The number of the restore that has begun and not ended, or 0. */
     private long open;
 
-/** The one layer that it is of, or empty. */
-private String layer;
+    /** The one layer that it is of, or empty. */
+    private String layer;
 
     /** Restores up to this number have ended. */
     private long ended;
 
     public RestoreFence(RangeMeta meta) {
-        open = meta.getRestoreOpen(); layer = meta.getRestoreLayer();
+        open = meta.getRestoreOpen();
+        layer = meta.getRestoreLayer();
         ended = meta.getRestoreEnded();
     }
 
@@ -80,22 +81,34 @@ private String layer;
     }
 
     /** Empty unless the restore of one layer is under way. */
-public String onlyLayer() { return layer; }
+    public String onlyLayer() {
+        return layer;
+    }
 
-public boolean closes(String other) { return open != 0 && (layer.isEmpty() ? !other.equals(LayerNames.RESTORE) : layer.equals(other)); }
+    public boolean closes(String other) {
+        return open != 0 && (layer.isEmpty() ? !other.equals(LayerNames.RESTORE) : layer.equals(other));
+    }
 
-/** No layers means all. */
-public boolean closesAny(List<String> layers) { return open != 0 && (layer.isEmpty() || layers.isEmpty() || layers.contains(layer)); }
+    /** No layers means all. */
+    public boolean closesAny(List<String> layers) {
+        return open != 0 && (layer.isEmpty() || layers.isEmpty() || layers.contains(layer));
+    }
 
-public Failure noReads() { return layer.isEmpty() ? NO_READS : forLayer(NO_READS, "answers no reads"); }
+    public Failure noReads() {
+        return layer.isEmpty() ? NO_READS : forLayer(NO_READS, "answers no reads");
+    }
 
-private Failure noWrites() { return layer.isEmpty() ? CLOSED : forLayer(CLOSED, "takes no writes"); }
+    private Failure noWrites() {
+        return layer.isEmpty() ? CLOSED : forLayer(CLOSED, "takes no writes");
+    }
 
-private Failure forLayer(Failure failure, String what) {
- return failure.toBuilder().setMessage("the layer " + layer + " " + what + UNTIL + LayerNames.RESTORE).build();
-}
+    private Failure forLayer(Failure failure, String what) {
+        return failure.toBuilder()
+                .setMessage("the layer " + layer + " " + what + UNTIL + LayerNames.RESTORE)
+                .build();
+    }
 
-/** Null unless the restore that it begins has ended. */
+    /** Null unless the restore that it begins has ended. */
     public @Nullable Failure take(RestoreStep step) {
         endUpTo(step.getEnded());
         return step.getBegun() == 0 ? null : begin(step.getBegun(), step.getLayer());
@@ -106,8 +119,11 @@ private Failure forLayer(Failure failure, String what) {
             return ENDED;
         }
         // A restore's writes do not say what it is of.
-if (number > open || (number == open && !onlyLayer.isEmpty())) { open = number; layer = onlyLayer; }
-return null;
+        if (number > open || (number == open && !onlyLayer.isEmpty())) {
+            open = number;
+            layer = onlyLayer;
+        }
+        return null;
     }
 
     /** For each client's write that is logged. Null if it may go on. */
@@ -126,11 +142,13 @@ return null;
     /** Ends those that began by this version. Another may have begun since. */
     public void endUpTo(long version) {
         ended = Math.max(ended, version);
-        open = open > ended ? open : 0; layer = open == 0 ? "" : layer;
+        open = open > ended ? open : 0;
+        layer = open == 0 ? "" : layer;
     }
 
     /** Takes up what other ranges know. */
-    public void catchUp(long openElsewhere, String itsLayer, long endedElsewhere) { var _ = begin(openElsewhere, itsLayer);
+    public void catchUp(long openElsewhere, String itsLayer, long endedElsewhere) {
+        var _ = begin(openElsewhere, itsLayer);
         endUpTo(endedElsewhere);
     }
 

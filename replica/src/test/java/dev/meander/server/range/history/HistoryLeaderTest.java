@@ -150,9 +150,11 @@ class HistoryLeaderTest implements Loop, Network, Member, Output, HistoryLeader.
     }
 
     @Override
-public boolean hasReaders() { return false; }
+    public boolean hasReaders() {
+        return false;
+    }
 
-@Override
+    @Override
     public long absorbedLayers() {
         return 0;
     }
