@@ -1,5 +1,7 @@
 package dev.meander.sim;
 
+import dev.meander.wire.Order;
+import dev.meander.protocol.CausalClock;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -782,6 +784,57 @@ class FeedScenarioTest {
         assertThat(follower.catchUp()).hasMessageContaining("restored");
         assertThat(resumed.catchUp()).hasMessageContaining("restored");
         assertThat(watcher.hasExpired()).isTrue();
+    }
+
+    /** The copies have a record of the neighbour's that is later than the undone change and its milestone, by a clock that was ahead. */
+    @ParameterizedTest
+    @ValueSource(longs = {25, 26, 27})
+    void andIfItsRangeHasSinceMergedWithOneWhoseClockWasAhead(long seed) {
+        Stage stage = new Stage(seed, 6, NO_MERGES);
+        stage.split(new Key(PARIS.cell() / 2 + SYDNEY.cell() / 2, 0));
+        stage.rest();
+        List<Machine> behind = stage.cluster.machines.subList(0, 3);
+        List<Machine> ahead = stage.cluster.machines.subList(3, 6);
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
+        stage.leadNothingBesideThePlanner();
+        stage.place(bike(0).stored().homeKey(), behind);
+        stage.place(IN_SYDNEY, ahead);
+        stage.place(IN_PARIS, behind);
+        Feed paris = BIKES.inCircle(PARIS.lat(), PARIS.lon(), 1000);
+        Feed sydney = BIKES.inCircle(SYDNEY.lat(), SYDNEY.lon(), 1000);
+        String early = call(stage, paris).cursor();
+        String inSydney = call(stage, sydney).cursor();
+        stage.world.runFor(SECONDS);
+
+        Runnable heal = stage.cluster.network.separate(
+                behind.stream().map(machine -> machine.computer).toList(),
+                ahead.stream().map(machine -> machine.computer).toList());
+        stage.world.runFor(20 * MILLIS);
+        CausalClock clock = stage.leader(IN_SYDNEY).host().calls().causalClock();
+        clock.observe(clock.now() + 5 * SECONDS);
+        // The start of a layer's recording is a record.
+        call(stage, Feed.of("vans").inCircle(SYDNEY.lat(), SYDNEY.lon(), 1000));
+        stage.world.runFor(20 * MILLIS);
+        Map<Machine, DiskImage> copies = Maps.toMap(stage.cluster.machines, machine -> machine.drive.image.copy());
+        stage.put(bike(0), PARIS);
+        ChangePage undone = call(stage, paris.after(early));
+        assertThat(undone.changes()).hasSize(1);
+        assertThat(stage.leader(IN_PARIS).host().calls().causalClock().now()).isLessThan(clock.now() - 4 * SECONDS);
+        heal.run();
+
+        restore(stage, copies);
+        stage.place(IN_SYDNEY, behind);
+        stage.cluster.await("the merge", 30, () -> {
+            long left = stage.cluster.rangeOf(IN_PARIS).getId();
+            long right = stage.cluster.rangeOf(IN_SYDNEY).getId();
+            stage.cluster.order(Order.newBuilder().setRange(left).setMerge(right));
+            return left == right;
+        });
+
+        assertThatThrownBy(() -> call(stage, paris.after(undone.cursor()))).hasMessageContaining("restored");
+        assertThat(call(stage, paris.after(early)).changes()).isEmpty();
+        assertThat(call(stage, sydney.after(inSydney)).changes()).isEmpty();
     }
 
     @Test

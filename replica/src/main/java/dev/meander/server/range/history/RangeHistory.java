@@ -35,6 +35,7 @@ public final class RangeHistory {
     private long lastTime;
     private long lastMilestone;
     private Silences silences;
+    private Lulls lulls;
     private final List<Long> halfErased;
 
     /** The least time of a record of the entry that is being applied. */
@@ -50,11 +51,12 @@ public final class RangeHistory {
         this.lastTime = saved.getTime();
         this.lastMilestone = saved.getMilestone();
         this.silences = Silences.of(saved);
+        this.lulls = Lulls.of(saved);
         this.halfErased = new ArrayList<>(saved.getHalfErasedList());
     }
 
     /** Completes the meta of the range that two merge into. */
-    public static RangeMeta.Builder merged(RangeMeta left, RangeMeta right, RangeMeta.Builder both) {
+    public static RangeMeta.Builder merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys, RangeMeta.Builder both) {
         if (left.hasHistory() || right.hasHistory()) {
             both.getHistoryBuilder()
                     .setTime(Math.max(
@@ -63,6 +65,8 @@ public final class RangeHistory {
                             left.getHistory().getMilestone(), right.getHistory().getMilestone()))
                     .setLayers(
                             left.getHistory().getLayers() | right.getHistory().getLayers());
+            Lulls lulls = Lulls.merged(left.getHistory(), leftKeys, right.getHistory(), rightKeys);
+            both.getHistoryBuilder().addAllLulls(lulls.list()).setForgottenLull(lulls.forgotten());
         }
         if (left.getHistory().getSilencesCount() + right.getHistory().getSilencesCount() > 0) {
             Silences common = Silences.merged(left.getHistory(), right.getHistory());
@@ -97,6 +101,8 @@ public final class RangeHistory {
                         .setLayers(layers)
                         .addAllSilences(silences.list())
                         .setForgotten(silences.forgotten())
+                        .addAllLulls(lulls.list())
+                        .setForgottenLull(lulls.forgotten())
                         .addAllHalfErased(halfErased));
     }
 
@@ -132,9 +138,9 @@ public final class RangeHistory {
         return time >= silences.forgotten();
     }
 
-    /** Of a milestone that this range, or one that had its keys, has logged: whether a restore may have undone it. */
-    public boolean mayLack(long milestone) {
-        return milestone > lastEntry() || silences.contain(milestone) || !remembers(milestone);
+    /** Of a milestone that was logged for these keys, by this range or an earlier one: whether a restore may have undone it. */
+    public boolean mayLack(long milestone, Span keys) {
+        return milestone > lastEntry() || silences.contain(milestone) || !remembers(milestone) || lulls.mayContain(milestone, keys);
     }
 
     /** With each checkpoint that holds the replica. */
@@ -206,6 +212,7 @@ public final class RangeHistory {
                 && (time - lastEntry() > Lineage.LIFE_NANOS || silences.list().isEmpty())) {
             silences = silences.and(lastEntry(), time);
         }
+        lulls = lulls.leadingTo(silences);
         return time;
     }
 

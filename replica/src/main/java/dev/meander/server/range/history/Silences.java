@@ -48,7 +48,8 @@ record Silences(List<Silence> list, long forgotten) {
         return latest(forgotten, Stream.concat(list.stream(), Stream.of(between(after, before))));
     }
 
-    private static RangeSet<Long> timesOf(HistoryState range) {
+    /** Among them the one that has yet to end. */
+    static RangeSet<Long> timesOf(HistoryState range) {
         RangeSet<Long> times =
                 TreeRangeSet.create(List.of(Range.greaterThan(Math.max(range.getTime(), range.getMilestone()))));
         range.getSilencesList().forEach(silence -> times.add(Range.open(silence.getAfter(), silence.getBefore())));

@@ -36,7 +36,7 @@ public final class Erasures {
 
     /** As {@link RangeState#merged}. A drop that has reached only one of the two has yet to erase the other's keys. */
     public static RangeMeta merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys) {
-        RangeMeta.Builder both = RangeState.merged(left, right).toBuilder();
+        RangeMeta.Builder both = RangeState.merged(left, leftKeys, right, rightKeys).toBuilder();
         for (Cut.Builder erased : both.getErasedBuilderList()) {
             erased.clearUnerased();
             addLacking(left, leftKeys, erased);

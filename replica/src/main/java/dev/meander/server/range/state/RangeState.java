@@ -90,8 +90,8 @@ public interface RangeState {
     }
 
     /** That of the ground range which two neighbours merge into. */
-    static RangeMeta merged(RangeMeta left, RangeMeta right) {
-        return RangeHistory.merged(left, right, RestoreFence.merged(left, right))
+    static RangeMeta merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys) {
+        return RangeHistory.merged(left, leftKeys, right, rightKeys, RestoreFence.merged(left, right))
                 .setItems(left.getItems() + right.getItems())
                 .setBytes(left.getBytes() + right.getBytes())
                 .setMark(Math.max(left.getMark(), right.getMark()))

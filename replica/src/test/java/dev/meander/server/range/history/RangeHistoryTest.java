@@ -2,6 +2,7 @@ package dev.meander.server.range.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.wire.Cut;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RangeHistoryTest {
     private static final long DAY = 2 * Lineage.LIFE_NANOS;
@@ -21,6 +24,9 @@ class RangeHistoryTest {
             Drop.newBuilder().setLayer("bikes").setStamp(7).build();
     private static final DropStep ERASE =
             DropStep.newBuilder().setDrop(BIKES).setRun(1).setVersion(7).build();
+
+    private static final Span WEST = new Span(Span.GROUND.start(), new Key(1L << 60, 0));
+    private static final Span EAST = new Span(WEST.end(), Span.GROUND.end());
 
     private final List<HistoryRecord> records = new ArrayList<>();
 
@@ -30,6 +36,49 @@ class RangeHistoryTest {
 
         assertThat(LongStream.rangeClosed(1, 10).filter(time -> !merged.wasSilentAt(time * DAY)))
                 .containsExactly(2L, 3L, 5L, 6L, 9L);
+    }
+
+    /** The copies of the disks had a record of the east on day 3, and of the west on day 1. The restored clocks leapt to day 5. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aNeighboursLaterRecordHidesNoUndoneMilestone(boolean recordsBeforeTheMerge, boolean recordsAfterIt) {
+        RangeHistory merged = recordsBeforeTheMerge
+                ? merge(withRecordsAt(1, 5), withRecordsAt(2, 3, 5))
+                : merge(withRecordsAt(1), withRecordsAt(2, 3));
+        for (long time = 6 * DAY; recordsAfterIt && time < 6 * DAY + 3; time++) {
+            record(merged, time);
+        }
+        merged = merge(merged.describe(RangeMeta.newBuilder()), withRecordsAt(3, 4));
+
+        assertThat(merged.mayLack(3 * DAY, WEST)).isTrue();
+        assertThat(merged.mayLack(DAY, WEST)).isFalse();
+        assertThat(merged.mayLack(4 * DAY, EAST)).isFalse();
+    }
+
+    @Test
+    void aMergeWithoutASilenceLeavesNothingBehind() {
+        RangeHistory merged = merge(withRecordsAt(1), withRecordsAt(1, 2));
+        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsCount()).isOne();
+
+        record(merged, 2 * DAY + 1);
+
+        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsList()).isEmpty();
+    }
+
+    @Test
+    void aRangeThatHasForgottenALullDoubtsTheMilestonesUpToItsEnd() {
+        RangeHistory merged = merge(withRecordsAt(1), withRecordsAt(2));
+        for (int day = 3; day < 300; day++) {
+            merged = merge(merged.describe(RangeMeta.newBuilder()), withRecordsAt(day));
+        }
+
+        assertThat(merged.mayLack(2 * DAY, WEST)).isTrue();
+        assertThat(merged.mayLack(299 * DAY, EAST)).isFalse();
+    }
+
+    private static void record(RangeHistory history, long time) {
+        history.begin(HistoryMark.newBuilder().setTime(time).setThorough(true).build(), Span.GROUND);
+        history.dropped(ERASE, Span.GROUND, true, false);
     }
 
     @Test
@@ -55,7 +104,7 @@ class RangeHistoryTest {
 
     private RangeHistory merge(RangeMeta.Builder left, RangeMeta.Builder right) {
         return new RangeHistory(
-                RangeHistory.merged(left.build(), right.build(), RangeMeta.newBuilder())
+                RangeHistory.merged(left.build(), WEST, right.build(), EAST, RangeMeta.newBuilder())
                         .getHistory(),
                 records::add);
     }
