@@ -39,9 +39,16 @@ final class LayerFences {
             }
         }
 
-        void addAll(LatestWrites more) {
-            add(more.getCaller(), more.getBegan());
-            add(0, more.getOthersBegan());
+        /** Exactly, since replicas must agree. */
+        void restore(LatestWrites saved) {
+            caller = saved.getCaller();
+            began = saved.getBegan();
+            othersBegan = saved.getOthersBegan();
+        }
+
+        void addAll(Latest more) {
+            add(more.caller, more.began);
+            add(0, more.othersBegan);
         }
 
         long ofOthersThan(long asker) {
@@ -61,11 +68,6 @@ final class LayerFences {
     private record Layer(String name, Latest writes, Latest deletes) {
         Layer(String name) {
             this(name, new Latest(), new Latest());
-        }
-
-        void addAll(LayerWrites more) {
-            writes.addAll(more.getWrites());
-            deletes.addAll(more.getDeletes());
         }
 
         long lastUsed() {
@@ -90,7 +92,9 @@ final class LayerFences {
     LayerFences(RangeMeta meta) {
         unlisted = meta.getUnlistedWrites();
         for (LayerWrites saved : meta.getLayerWritesList()) {
-            (saved.getLayer().equals(REST) ? rest : listed(saved.getLayer())).addAll(saved);
+            Layer layer = saved.getLayer().equals(REST) ? rest : listed(saved.getLayer());
+            layer.writes.restore(saved.getWrites());
+            layer.deletes.restore(saved.getDeletes());
         }
     }
 
@@ -134,7 +138,8 @@ final class LayerFences {
             if (byName.size() == MAX_LAYERS) {
                 Layer oldest = Collections.min(byName.values(), Comparator.comparingLong(Layer::lastUsed));
                 byName.remove(oldest.name);
-                rest.addAll(oldest.toWire());
+                rest.writes.addAll(oldest.writes);
+                rest.deletes.addAll(oldest.deletes);
             }
             layer = new Layer(name);
             byName.put(name, layer);
