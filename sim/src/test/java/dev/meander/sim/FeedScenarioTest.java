@@ -1,7 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.wire.Order;
-import dev.meander.protocol.CausalClock;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -18,6 +16,7 @@ import dev.meander.client.ItemChange.Op;
 import dev.meander.client.Write;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.CausalClock;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Change;
@@ -37,6 +36,7 @@ import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.Watcher;
 import dev.meander.sim.world.DiskImage;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -175,7 +175,8 @@ final class Extent {
         undone |= request.getLastRecord() != 0
                 && !isFirst()
                 && !replica.state().history().remembers(request.getAfter());
-        undone |= request.getCheckMilestone() != 0 && replica.state().history().mayLack(request.getCheckMilestone(), part);
+        undone |= request.getCheckMilestone() != 0
+                && replica.state().history().mayLack(request.getCheckMilestone(), part);
         answering = replica;
         if (services.version().current() >= Protocol.SINCE_0_7) {
             reply.setMilestone(

@@ -117,7 +117,10 @@ class PagesTest {
                     next);
         }
         GroundState merged = new GroundState(
-                Span.GROUND, RangeState.merged(cold.state.meta(), Span.GROUND, right.meta(), Span.GROUND), new Counters(), new Departures(0));
+                Span.GROUND,
+                RangeState.merged(cold.state.meta(), Span.GROUND, right.meta(), Span.GROUND),
+                new Counters(),
+                new Departures(0));
         merged.takeOver(cold.state, right);
 
         assertThat(merged.shed(Integer.MAX_VALUE, new Shortage(cold.durable, true, false, 1000, LATER))

@@ -6,10 +6,10 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.HistoryState;
 import dev.meander.wire.HistoryState.Lull;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Where a part of a merged range fell silent before the whole did.
@@ -33,7 +33,8 @@ record Lulls(List<Lull> list, long forgotten) {
         Set<Lull> both = new LinkedHashSet<>();
         addOf(left, leftKeys, right, both);
         addOf(right, rightKeys, left, both);
-        List<Lull> all = both.stream().sorted(Comparator.comparingLong(Lull::getThrough)).toList();
+        List<Lull> all =
+                both.stream().sorted(Comparator.comparingLong(Lull::getThrough)).toList();
         int first = Math.max(0, all.size() - MAX);
         long forgotten = Math.max(left.getForgottenLull(), right.getForgottenLull());
         return new Lulls(

@@ -56,7 +56,8 @@ public final class RangeHistory {
     }
 
     /** Completes the meta of the range that two merge into. */
-    public static RangeMeta.Builder merged(RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys, RangeMeta.Builder both) {
+    public static RangeMeta.Builder merged(
+            RangeMeta left, Span leftKeys, RangeMeta right, Span rightKeys, RangeMeta.Builder both) {
         if (left.hasHistory() || right.hasHistory()) {
             both.getHistoryBuilder()
                     .setTime(Math.max(
@@ -140,7 +141,10 @@ public final class RangeHistory {
 
     /** Of a milestone that was logged for these keys, by this range or an earlier one: whether a restore may have undone it. */
     public boolean mayLack(long milestone, Span keys) {
-        return milestone > lastEntry() || silences.contain(milestone) || !remembers(milestone) || lulls.mayContain(milestone, keys);
+        return milestone > lastEntry()
+                || silences.contain(milestone)
+                || !remembers(milestone)
+                || lulls.mayContain(milestone, keys);
     }
 
     /** With each checkpoint that holds the replica. */

@@ -58,11 +58,13 @@ class RangeHistoryTest {
     @Test
     void aMergeWithoutASilenceLeavesNothingBehind() {
         RangeHistory merged = merge(withRecordsAt(1), withRecordsAt(1, 2));
-        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsCount()).isOne();
+        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsCount())
+                .isOne();
 
         record(merged, 2 * DAY + 1);
 
-        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsList()).isEmpty();
+        assertThat(merged.describe(RangeMeta.newBuilder()).getHistory().getLullsList())
+                .isEmpty();
     }
 
     @Test
