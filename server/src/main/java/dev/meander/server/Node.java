@@ -287,7 +287,7 @@ public final class Node {
             return;
         }
         loop.schedule(config.settings().nanos(Setting.TICK_MS), this::tick);
-        if (shownCluster() != host.cluster()) {
+        if (shownCluster() != host.cluster() || recovery.isWaking()) {
             return;
         }
         queries.tick();

@@ -30,7 +30,8 @@ import java.util.function.Consumer;
  * <ul>
  *   <li>A server takes no batch or step from one that has been given up, and answers with that one's record.
  *   <li>A server that has stood still for as long as a recovery takes asks others for its own record. Until it has an
- *       answer it takes no batch, so it renews no lease and commits nothing.
+ *       answer, and its {@link MembershipLease} again, it is <em>waking</em>. It then takes no batch, so it renews no lease
+ *       and commits nothing. Nor does it tick: it would give up all its leads for a silence that was its own.
  *   <li>A server that hears from too few others asks for its record too, to renew its {@link MembershipLease}.
  *       In a large cluster each keeps asking those that it is in touch with, whose answers bring word of the rest.
  * </ul>
@@ -49,6 +50,7 @@ final class Fences {
     private long awakeNanos;
     private long awakeMicros;
     private long deadlineNanos;
+    private boolean waking;
     private boolean gossiping;
 
     Fences(Services services, ReplicaAdmin replicas) {
@@ -115,14 +117,19 @@ final class Fences {
         } else if (now > deadlineNanos) {
             awaited.clear();
         }
+        waking = (waking || stalled) && now <= deadlineNanos && !(awaited.isEmpty() && membership.holds(now));
+    }
+
+    boolean isWaking() {
+        // After a stall, input may come before any timer.
+        noteAwake();
+        return waking;
     }
 
     /** Whether the message must be dropped. Whoever waits for a reply to it has then had one. */
     boolean turnsAway(Message message, Consumer<Message.Builder> reply) {
         if (message.hasPeer()) {
-            // After a stall, input may come before any timer.
-            noteAwake();
-            return tellIfGivenUp(message.getPeer().getFrom()) || !awaited.isEmpty() || isGivenUp(services.node());
+            return tellIfGivenUp(message.getPeer().getFrom()) || isWaking() || isGivenUp(services.node());
         }
         boolean refused = (message.hasStep() && Wire.anySender(message.getStep(), this::tellIfGivenUp))
                 || (message.hasDropStep() && tellIfGivenUp(message.getDropStep().getSender()));

@@ -135,6 +135,11 @@ public final class RecoveryService {
         }
     }
 
+    /** Whether this server has stood still for long, and has yet to learn that it may go on. See {@link Fences}. */
+    public boolean isWaking() {
+        return fences.isWaking();
+    }
+
     /** See {@link Fences}. */
     public boolean turnsAway(Message message, Consumer<Message.Builder> reply) {
         return fences.turnsAway(message, reply);

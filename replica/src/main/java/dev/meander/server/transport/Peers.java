@@ -64,8 +64,10 @@ public final class Peers {
     private final Starvation starvation;
     private boolean stopping;
 
-    /** When a peer was last found dead, or some server began to straggle. */
+    /** When a peer was last found dead, some server began to straggle, or this one ended a stall. */
     private long failedNanos = Peer.NEVER;
+
+    private long tickedNanos = Long.MAX_VALUE;
 
     private boolean catchingUp;
     private boolean distant;
@@ -307,6 +309,8 @@ public final class Peers {
                 reconnect(peer, nowNanos);
             }
         }
+        failedNanos = nowNanos - intervals.election() * tickNanos > tickedNanos ? nowNanos : failedNanos;
+        tickedNanos = nowNanos;
         catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos();
         return calm;
     }

@@ -140,9 +140,9 @@ public final class Cluster {
             return false;
         }
         if (route != null) {
-            return outages.failed(route.span());
+            return outages.failed(route.span(), reachesMajority(route));
         }
         Failure failure = feed.failure();
-        return failure != null && (failure.getCode() == Failure.Code.UNAUTHORIZED || outages.failed(Span.ALL));
+        return failure != null && (failure.getCode() == Failure.Code.UNAUTHORIZED || outages.failed(Span.ALL, false));
     }
 }

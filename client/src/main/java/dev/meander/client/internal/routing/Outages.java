@@ -28,6 +28,7 @@ public final class Outages {
         long sinceNanos;
         long lastNanos;
         long nextTryNanos = Long.MIN_VALUE;
+        boolean reached;
         String refusal = "";
     }
 
@@ -40,8 +41,11 @@ public final class Outages {
         this.loop = loop;
     }
 
-    /** Notes that every replica of this span has just been tried in vain. True when it is time to give up. */
-    boolean failed(Span span) {
+    /**
+     * Notes that every replica of this span has just been tried in vain. True when it is time to give up. Once a majority is
+     * {@code reached} again, it gets as long as after any failure, however long it was away.
+     */
+    boolean failed(Span span, boolean reached) {
         long now = loop.nanos();
         Outage outage = outages.get(span);
         if (outage == null || now - outage.lastNanos > FORGET_NANOS) {
@@ -52,13 +56,15 @@ public final class Outages {
             outage.sinceNanos = now;
             outages.put(span, outage);
         }
+        outage.sinceNanos = reached && !outage.reached ? now : outage.sinceNanos;
+        outage.reached = reached;
         outage.lastNanos = now;
         return now - outage.sinceNanos >= map.failover().stallNanos();
     }
 
     /** As {@link #failed}, but the time so far does not count. */
     void loading(Span span) {
-        failed(span);
+        failed(span, true);
         Outage outage = outages.get(span);
         if (outage != null) {
             outage.sinceNanos = outage.lastNanos;

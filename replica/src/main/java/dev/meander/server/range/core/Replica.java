@@ -305,7 +305,7 @@ public final class Replica implements Member {
 
     /** Whether it has known no leader for longer than an election takes. */
     public boolean lacksMajority() {
-        return role.lacksMajority(services.loop().nanos());
+        return role.lacksMajority();
     }
 
     private String whyStuck(boolean lacksMajority) {
@@ -441,7 +441,7 @@ public final class Replica implements Member {
                 : 1;
         boolean settled = quiescence.tick(peers.ticks(), stride);
         pairGate.tick();
-        role.tick(nowNanos);
+        role.tick();
         if (kind == RangeKind.GROUND) {
             settled &= lease.tick(nowNanos, peers.ticks());
         }

@@ -23,6 +23,7 @@ final class RoleTracker {
     private final Raft raft;
     private final Services services;
     private final Peers peers;
+    private final long tickNanos;
 
     /** By the time of the election. */
     private final LongFunction<Leadership> newLeadership;
@@ -31,7 +32,7 @@ final class RoleTracker {
     private long electedTerm;
     private long electedNanos;
     private long announcedTerm;
-    private long leaderSeenNanos;
+    private long leaderSeenTick;
     private int offers;
     private boolean warned;
     private long loggedLeader;
@@ -40,10 +41,11 @@ final class RoleTracker {
     RoleTracker(Replica replica, ReplicaHost.Parts parts) {
         this.services = parts.services();
         this.peers = parts.peers();
+        this.tickNanos = parts.intervals().tickNanos();
         this.newLeadership = nanos -> new Leadership(replica, parts, nanos);
         this.replica = replica;
         this.raft = replica.raft();
-        this.leaderSeenNanos = services.loop().nanos();
+        this.leaderSeenTick = peers.ticks();
     }
 
     Optional<Leadership> leadership() {
@@ -51,9 +53,11 @@ final class RoleTracker {
         return current ? Optional.ofNullable(leadership) : Optional.empty();
     }
 
-    boolean lacksMajority(long nowNanos) {
+    /** It counts ticks, as elections do. A server that was paused, or is starved, would otherwise say so before it has held one. */
+    boolean lacksMajority() {
         return raft.leader() == 0
-                && nowNanos - leaderSeenNanos > services.map().failover().electionNanos();
+                && (peers.ticks() - leaderSeenTick) * tickNanos
+                        > services.map().failover().electionNanos();
     }
 
     /**
@@ -72,16 +76,16 @@ final class RoleTracker {
         }
     }
 
-    void tick(long nowNanos) {
+    void tick() {
         if (raft.isLeader()
                 && leadership().isEmpty()
                 && (peers.shouldHandOver() || replica.isStalledForRows() || replica.pairGate.shouldHandOver())) {
             handOverUnbegun();
         }
         if (raft.leader() != 0) {
-            leaderSeenNanos = nowNanos;
+            leaderSeenTick = peers.ticks();
         }
-        if (warned != lacksMajority(nowNanos)) {
+        if (warned != lacksMajority()) {
             warned = !warned;
             LOG.warn(
                     "range {} {}",
