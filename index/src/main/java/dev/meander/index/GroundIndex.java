@@ -53,15 +53,6 @@ public final class GroundIndex {
         return block == null || at < 0 ? 0 : block.version(at);
     }
 
-    /** See {@link WritePrefetch}. */
-    public void prefetch(long[] cells, ItemName[] names) {
-        WritePrefetch writes = new WritePrefetch();
-        for (int i = 0; i < names.length; i++) {
-            writes.add(this, cells[i], names[i]);
-        }
-        writes.run();
-    }
-
     /** Copies the row in, over any that the item has in that cell. Puts in key order leave the blocks full. */
     public void put(long cell, ItemName name, byte[] row) {
         put(cell, name, row, 0, row.length);

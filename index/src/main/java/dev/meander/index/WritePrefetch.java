@@ -16,14 +16,22 @@ public final class WritePrefetch {
     private final long[] hashes = new long[CAPACITY];
     private int count;
 
-    /** Runs by itself whenever it is full. */
-    public void add(GroundIndex index, long cell, ItemName name) {
+    /** For an item that moves between two cells, which may be the same. Runs by itself whenever it is full. */
+    public void add(GroundIndex index, ItemName name, long from, long to) {
         Layer layer = index.layer(name.layer());
-        if (layer != null) {
-            nodes[count] = layer.root;
-            cells[count] = cell;
-            hashes[count++] = name.hash();
+        if (layer == null) {
+            return;
         }
+        add(layer.root, from, name.hash());
+        if (to != from) {
+            add(layer.root, to, name.hash());
+        }
+    }
+
+    private void add(Node root, long cell, long hash) {
+        nodes[count] = root;
+        cells[count] = cell;
+        hashes[count++] = hash;
         if (count == CAPACITY) {
             run();
         }

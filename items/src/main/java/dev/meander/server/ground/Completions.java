@@ -25,6 +25,11 @@ final class Completions {
         }
     }
 
+    /** See {@link StepPrefetch}. */
+    long touch() {
+        return awaited.touch() + samples.touch();
+    }
+
     synchronized void completed(long index, long nowNanos) {
         long number = awaited.takeUpTo(index);
         if (number == 0) {

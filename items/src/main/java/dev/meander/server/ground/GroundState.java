@@ -18,6 +18,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.SharedLock;
 import dev.meander.server.range.history.RangeHistory;
+import dev.meander.server.range.state.Lookahead;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.range.state.Retention;
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The range is <em>open</em> while its notes are in memory, and only then does it have {@link Pages} of items there.
  */
 public final class GroundState implements RangeState {
-    private static final int PREFETCH_STEPS = 16;
+    /** Of an entry that may have so few steps that it needs the company of others to overlap their cache misses. */
+    private static final int SMALL_ENTRY_BYTES = 2 << 10;
 
     /** Of the items that one entry sends on. The home repeats the steps that were past it. */
     private static final int MAX_FORWARD_BYTES = 4 << 20;
@@ -95,6 +97,9 @@ public final class GroundState implements RangeState {
 
     /** Whether the entry that has been prepared is to be applied without reading what is absent; see {@link NewItemFilter}. */
     private boolean blind;
+
+    /** The last entry that a {@link Lookahead} has seen, until it is applied. Only speed depends on it. */
+    private @Nullable Command seenAhead;
 
     /** Its history goes nowhere. */
     GroundState(Span span, RangeMeta meta, Counters counters, Departures departures) {
@@ -365,6 +370,43 @@ public final class GroundState implements RangeState {
     }
 
     @Override
+    public void prefetch(Command command, Lookahead lookahead) {
+        if (isSmall(command) && resident()) {
+            seenAhead = command;
+            StepPrefetch prefetch = lookahead.part(StepPrefetch.class, StepPrefetch::new);
+            ChangeRecords.unpack(ChangeRecords.of(command.getSteps())).forEach(step -> prefetch.add(this, step));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It asks for that very entry.
+    private boolean wasSeenAhead(Command command) {
+        boolean seen = seenAhead != null && isSmall(command);
+        seenAhead = command == seenAhead ? null : seenAhead;
+        return seen;
+    }
+
+    private static boolean isSmall(Command command) {
+        int bytes = command.getSteps().getRecords().size();
+        return bytes > 0 && bytes < SMALL_ENTRY_BYTES;
+    }
+
+    /** Reads the objects that every step needs, and returns something that depends on them. */
+    long touchParts() {
+        return rowLock.touch()
+                + pages.touch()
+                + completions.touch()
+                + newItems.newestSeen()
+                + history.layers()
+                + span.start().cell()
+                + span.end().cell();
+    }
+
+    /** Likewise for where the step will look for a note, and leave one. */
+    long touchNotes(ChangeRecord step) {
+        return notes.touch(step);
+    }
+
+    @Override
     public @Nullable Object apply(Command command, Changes changes) {
         rowLock.lockWrite();
         try {
@@ -412,35 +454,30 @@ public final class GroundState implements RangeState {
         keeping = command.getSteps().getKeepDeparted();
         List<ChangeRecord> logged = ChangeRecords.of(command.getSteps());
         List<ChangeRecord> steps = ChangeRecords.unpack(logged);
-        for (int from = 0; from < steps.size(); from += PREFETCH_STEPS) {
-            take(steps.subList(from, Math.min(steps.size(), from + PREFETCH_STEPS)), changes, reply);
+        boolean prefetched = wasSeenAhead(command);
+        for (int from = 0; from < steps.size(); from += StepPrefetch.CAPACITY) {
+            take(steps.subList(from, Math.min(steps.size(), from + StepPrefetch.CAPACITY)), prefetched, changes, reply);
         }
 
         PackedSteps.sumUp(logged, reply);
         return reply.setFloor(floor);
     }
 
-    private void take(List<ChangeRecord> steps, Changes changes, StepReply.Builder reply) {
-        ItemName[] names = new ItemName[steps.size()];
-        long[] cells = new long[names.length];
-        for (int i = 0; i < names.length; i++) {
-            ChangeRecord step = steps.get(i);
-            names[i] = step.name();
-            cells[i] = step.firstCell();
-        }
+    private void take(List<ChangeRecord> steps, boolean prefetched, Changes changes, StepReply.Builder reply) {
         if (blind) {
             newItems.prefetch(steps);
-        } else if (names.length > 2 && pages.isWhole()) {
-            index().prefetch(cells, names);
+        } else if (!prefetched && pages.isWhole()) {
+            StepPrefetch prefetch = new StepPrefetch();
+            steps.forEach(step -> prefetch.add(this, step));
+            prefetch.run();
         }
-        for (int i = 0; i < names.length; i++) {
-            ChangeRecord step = steps.get(i);
+        for (ChangeRecord step : steps) {
             if (blind) {
-                reply.addResults(importStep(names[i], step, changes));
+                reply.addResults(importStep(step.name(), step, changes));
             } else if (step.isPatch() || step.isCheck()) {
-                reply.addResults(stepFromRow(names[i], step, changes, reply));
+                reply.addResults(stepFromRow(step.name(), step, changes, reply));
             } else {
-                reply.addResults(step(names[i], step, changes));
+                reply.addResults(step(step.name(), step, changes));
             }
         }
     }

@@ -90,6 +90,11 @@ final class NotePage {
         return size;
     }
 
+    /** Reads about where the next note will begin and end. */
+    long touch() {
+        return bytes[Math.max(0, size - 1)] + bytes[Math.min(bytes.length - 1, size + FIELD_BYTES)] + layerBits;
+    }
+
     int previous(int end) {
         return end - FIELD_BYTES - (lengthAt(end) & ((1 << NAME_BITS) - 1));
     }

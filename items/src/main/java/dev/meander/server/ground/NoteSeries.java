@@ -142,6 +142,12 @@ final class NoteSeries {
         }
     }
 
+    /** Reads the step's buckets, and the room for its note. */
+    long touch(ChangeRecord step) {
+        long sum = highestByBucket[bucket(step.cell(), step.name())] + highestByBucket[bucket(step.origin(), step.name())];
+        return last == null ? sum : sum + last.touch();
+    }
+
     /** Its number must be the highest yet. */
     void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
         NotePage page = lastPage(number);

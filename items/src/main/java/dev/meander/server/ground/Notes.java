@@ -82,6 +82,11 @@ final class Notes {
         return last.found;
     }
 
+    /** See {@link StepPrefetch}. */
+    long touch(ChangeRecord step) {
+        return series.getFirst().touch(step);
+    }
+
     /** Its number must be the highest yet. */
     void add(long number, ItemName name, ChangeRecord step, double fromLat, double fromLon, boolean keepsRow) {
         series.getFirst().add(number, name, step, fromLat, fromLon, keepsRow);

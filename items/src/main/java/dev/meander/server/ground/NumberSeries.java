@@ -22,6 +22,11 @@ final class NumberSeries {
         set(size++, point, number);
     }
 
+    /** Reads where the next will go. */
+    long touch() {
+        return pairs[Math.min(2 * size, pairs.length - 1)];
+    }
+
     void removeLast() {
         size--;
     }

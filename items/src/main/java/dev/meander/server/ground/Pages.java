@@ -112,6 +112,11 @@ final class Pages {
         return whole == null ? memoryBytes : PAGE_BYTES + whole.index.memoryBytes();
     }
 
+    /** See {@link StepPrefetch}. */
+    long touch() {
+        return pinned.size() + wholeIndex().layerCount();
+    }
+
     /** The absent ones of these keys must not be read before this checkpoint is durable. */
     long absentChangedIn(Span keys) {
         return unstored.checkpointOf(keys);

@@ -20,6 +20,11 @@ public final class SharedLock {
 
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
 
+    /** Brings the lock into the cache. */
+    public int touch() {
+        return lock.getReadLockCount();
+    }
+
     public void lockRead() {
         if (lock.isWriteLocked()) {
             spinWhile(lock::isWriteLocked);

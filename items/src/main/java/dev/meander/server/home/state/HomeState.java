@@ -15,6 +15,7 @@ import dev.meander.protocol.WriteRecord;
 import dev.meander.protocol.WriteRecords;
 import dev.meander.server.base.VersionClock;
 import dev.meander.server.home.state.HomeRow.Receipt;
+import dev.meander.server.range.state.Lookahead;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.range.state.Retention;
@@ -399,15 +400,12 @@ public final class HomeState implements RangeState {
     }
 
     @Override
-    public void prefetch(List<Command> next) {
-        List<WriteRecord> writes = new ArrayList<>();
-        for (Command command : next) {
-            HomeBatch batch = command.getHome();
-            if (batch.getWritesCount() == 0 && batch.getRecords().size() < SMALL_ENTRY_BYTES) {
-                writes.addAll(WriteRecords.of(batch));
-            }
+    public void prefetch(Command command, Lookahead lookahead) {
+        HomeBatch batch = command.getHome();
+        if (batch.getWritesCount() == 0 && batch.getRecords().size() < SMALL_ENTRY_BYTES) {
+            RowPrefetch prefetch = lookahead.part(RowPrefetch.class, () -> new RowPrefetch(RowPrefetch.CAPACITY));
+            WriteRecords.of(batch).forEach(write -> prefetch.add(table(), write.change().hash()));
         }
-        prefetchRows(writes);
     }
 
     private void prefetchRows(List<WriteRecord> writes) {

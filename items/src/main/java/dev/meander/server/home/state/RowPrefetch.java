@@ -1,12 +1,13 @@
 package dev.meander.server.home.state;
 
 import dev.meander.geo.Key;
+import dev.meander.server.range.state.Lookahead;
 
 /**
  * Brings the rows of several names into the cache, in one home or in many. A row is five misses in a row away, so it takes all
  * the names one miss further at a time, in loops with no branch on what they read. Their misses then overlap.
  */
-public final class RowPrefetch {
+public final class RowPrefetch implements Lookahead.Part {
     /** More would push the first out of the innermost cache. */
     public static final int CAPACITY = 32;
 
@@ -38,6 +39,7 @@ public final class RowPrefetch {
     }
 
     /** For all that has been added, which it then forgets. */
+    @Override
     public void run() {
         int names = count > 1 ? count : 0;
         long sum = 0;

@@ -2,6 +2,7 @@ package dev.meander.server.range.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
@@ -11,13 +12,12 @@ import dev.meander.server.range.core.Replica.Status;
 import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.schedule.ReplicaScheduler;
 import dev.meander.server.range.state.Commands;
+import dev.meander.server.range.state.Lookahead;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.transport.Peers;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeDescriptor;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a replica's committed entries, as far as its rows are in memory and the checkpoints keep up. */
@@ -223,62 +223,97 @@ final class Applier {
         return replica.changingState().apply(command, changes);
     }
 
-    /** The command is null unless it has been parsed already. */
-    private record Committed(Entry entry, @Nullable Command command) {}
-
     /** It has its own list of the entries, since the loop goes on changing the log. */
     private final class Writes implements ParallelApply.Job {
-        private final List<Committed> entries = new ArrayList<>(2);
-        private final List<@Nullable Object> results = new ArrayList<>(2);
+        private final RangeState state = replica.changingState();
+        private final ByteString[] entries;
+
+        /** Each is null until it has been parsed. A leader has those that it proposed. */
+        private final @Nullable Command[] commands;
+
+        private final @Nullable Object[] results;
         private final long appliedBefore = applied;
         private final long complete = replica.complete();
         private final boolean exclusive;
         private final long queuedNanos;
+        private long bytes;
+        private int done;
 
         /** @param prepared of a range that an import is filling on the disk: the one entry that it is prepared for */
         Writes(@Nullable Command prepared, boolean exclusive, long nowNanos) {
             this.exclusive = exclusive;
             this.queuedNanos = nowNanos;
-            long bytes = 0;
             long last = prepared == null ? raft.commit() : applied + 1;
-            for (long index = applied + 1; index <= last && bytes < MAX_JOB_BYTES; index++) {
-                Entry entry = raft.entry(index);
-                entries.add(new Committed(entry, prepared == null ? proposedAt(index) : prepared));
-                bytes += entry.command.size();
+            int count = 0;
+            while (applied + count < last && bytes < MAX_JOB_BYTES) {
+                bytes += raft.entry(applied + ++count).command.size();
+            }
+            entries = new ByteString[count];
+            commands = new Command[count];
+            results = new Object[count];
+            for (int i = 0; i < count; i++) {
+                entries[i] = raft.entry(applied + 1 + i).command;
+                commands[i] = prepared == null ? proposedAt(applied + 1 + i) : prepared;
+            }
+        }
+
+        @Override
+        public long bytes() {
+            return bytes;
+        }
+
+        @Override
+        public int touch() {
+            ByteString first = entries[0];
+            return (first.isEmpty() ? 0 : first.byteAt(0) + first.byteAt(first.size() / 2)) + (state.resident() ? 1 : 0);
+        }
+
+        @Override
+        public void prefetch(Lookahead lookahead) {
+            for (int i = done; i < Math.min(entries.length, done + PREFETCHED_ENTRIES); i++) {
+                state.prefetch(command(i), lookahead);
             }
         }
 
         @Override
         public void apply(Changes changes) {
-            RangeState state = replica.changingState();
             state.progressed(appliedBefore, complete, queuedNanos);
-            List<Command> commands = new ArrayList<>(entries.size());
-            entries.forEach(
-                    next -> commands.add(next.command == null ? Commands.of(next.entry.command) : next.command));
-            for (int i = 0; i < commands.size(); i++) {
-                if (i % PREFETCHED_ENTRIES == 0 && i + 1 < commands.size()) {
-                    state.prefetch(commands.subList(i, Math.min(commands.size(), i + PREFETCHED_ENTRIES)));
+            long mostBytes = changes.bytes() + MAX_CHANGED_BYTES;
+            for (; done < entries.length; done++) {
+                if (done > 0 && done % PREFETCHED_ENTRIES == 0) {
+                    Lookahead lookahead = new Lookahead();
+                    prefetch(lookahead);
+                    lookahead.run();
                 }
-                Command command = commands.get(i);
+                Command command = command(done);
                 if ((!command.hasSteps() && !command.hasHome())
                         || (command.hasHistory() && !exclusive)
-                        || changes.bytes() > MAX_CHANGED_BYTES
+                        || changes.bytes() > mostBytes
                         || state.mayHaveLargeResult(command)) {
                     return;
                 }
-                results.add(applyToRows(command, changes));
+                results[done] = applyToRows(command, changes);
             }
+        }
+
+        private Command command(int i) {
+            Command command = commands[i];
+            if (command == null) {
+                command = Commands.of(entries[i]);
+                commands[i] = command;
+            }
+            return command;
         }
 
         @Override
         public void finish() {
             task = null;
-            for (Object result : results) {
+            for (int i = 0; i < done; i++) {
                 applied++;
                 store.changed(replica);
-                settle(result, replica.leadership().orElse(null));
+                settle(results[i], replica.leadership().orElse(null));
             }
-            leftForLoop = results.size() < entries.size() ? applied + 1 : 0;
+            leftForLoop = done < entries.length ? applied + 1 : 0;
             replica.wake();
         }
     }

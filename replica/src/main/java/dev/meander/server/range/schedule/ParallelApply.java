@@ -6,6 +6,7 @@ import dev.meander.protocol.Loop;
 import dev.meander.server.base.Counters;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.server.range.state.Lookahead;
 import dev.meander.storage.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,10 +18,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the committed entries of several ranges on helper threads, while the loop goes on. Applying is nearly all cache
  * misses and waits for searches, and no two ranges share any state.
+ *
+ * <p>A round's jobs form a <em>batch</em>, or several if they are large. One thread applies a batch, so that the cache misses
+ * of its jobs overlap, and the loop pays for one hand-over.
  *
  * <p>A range's state belongs to its job until the loop has {@linkplain Task#finish finished} that. The loop does so when it
  * finds the job done, or earlier if it needs the state.
@@ -38,15 +43,27 @@ public final class ParallelApply {
     /** About half a millisecond of work, for which a further thread is woken. */
     private static final long BYTES_PER_THREAD = 12 << 10;
 
-    /** Of the changed rows of a job whose buffer is kept for another. */
-    private static final long MAX_REUSED_BYTES = 8 << 10;
+    /** Some thirty writes. More overlap no better, and the loop may have to wait for a whole batch. */
+    private static final long BATCH_BYTES = 6 << 10;
+
+    /** Of the changed rows of a batch whose buffer is kept for another. */
+    private static final long MAX_REUSED_BYTES = 32 << 10;
 
     /** Of the changed rows of all unfinished jobs. A patch of a few bytes changes a whole row. */
     private static final long MAX_HELD_BYTES = 4 << 20;
 
     /** One range's next entries. */
     public interface Job {
-        /** On any thread. Touches nothing but the range's own state. */
+        /** Of the entries. */
+        long bytes();
+
+        /** On any thread, first. Reads a few lines that {@link #prefetch} will need, and returns something that depends on them. */
+        int touch();
+
+        /** On the same thread, next. */
+        void prefetch(Lookahead lookahead);
+
+        /** On the same thread, last. Touches nothing but the range's own state. */
         void apply(Changes changes);
 
         /** On the loop, afterwards. Also if {@link #apply} was left out for lack of room. */
@@ -61,9 +78,13 @@ public final class ParallelApply {
     private final Queue<FutureTask<?>> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger awake = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
-    private final List<Task> unfinished = new ArrayList<>();
+    private final List<Batch> unfinished = new ArrayList<>();
     private final ArrayDeque<Changes> spare = new ArrayDeque<>();
     private long minBytes;
+
+    // The batches that still take jobs.
+    private @Nullable Batch shared;
+    private @Nullable Batch exclusive;
 
     /** The changed rows go to the changes of the next {@code checkpoint}. */
     public ParallelApply(Loop loop, Settings settings, Counters counters, Supplier<Changes> checkpoint) {
@@ -90,44 +111,53 @@ public final class ParallelApply {
         return bytes >= minBytes || (bytes > 0 && awake.get() > 0);
     }
 
-    /** Queues the job. {@link #start} must follow. An {@code exclusive} job needs the loop to do nothing else meanwhile. */
-    public Task add(Job job, boolean exclusive) {
-        Task task = new Task(job, exclusive);
-        unfinished.add(task);
-        queue.add(task.work);
-        return task;
+    /** Queues the job. {@link #start} must follow. An exclusive job needs the loop to do nothing else meanwhile. */
+    public Task add(Job job, boolean isExclusive) {
+        Batch batch = isExclusive ? exclusive : shared;
+        if (batch == null || batch.closed) {
+            batch = new Batch(isExclusive);
+            unfinished.add(batch);
+            shared = isExclusive ? shared : batch;
+            exclusive = isExclusive ? batch : exclusive;
+        }
+        return batch.add(job);
     }
 
     /** Wakes enough helpers for jobs of this size in all, and finishes the exclusive ones. */
     public void start(long bytes) {
+        for (int i = 0; i < unfinished.size(); i++) {
+            unfinished.get(i).close();
+        }
+        shared = null;
+        exclusive = null;
         wake((int) Math.min(Math.min(helpers, unfinished.size()), 1 + bytes / BYTES_PER_THREAD));
-        finish(task -> task.exclusive);
+        finish(batch -> batch.isExclusive);
     }
 
     /** Returns whether there were any. */
     public boolean finishDone() {
-        return finish(task -> task.work.isDone());
+        return finish(batch -> batch.work.isDone());
     }
 
     public void finishAll() {
         finish(_ -> true);
     }
 
-    private boolean finish(Predicate<Task> which) {
+    private boolean finish(Predicate<Batch> which) {
         if (unfinished.isEmpty()) {
             return false;
         }
-        List<Task> due = new ArrayList<>();
-        for (Task task : unfinished) {
-            if (!task.finished && which.test(task)) {
-                due.add(task);
+        List<Batch> due = new ArrayList<>();
+        for (Batch batch : unfinished) {
+            if (batch.unfinishedTasks > 0 && which.test(batch)) {
+                due.add(batch);
             }
         }
         // The helpers begin with the oldest.
-        due.reversed().forEach(Task::runHere);
-        due.forEach(Task::finish);
+        due.reversed().forEach(Batch::runHere);
+        due.forEach(batch -> batch.tasks.forEach(Task::finish));
         // One that has failed stays, so that no checkpoint can follow.
-        unfinished.removeIf(task -> task.finished);
+        unfinished.removeIf(batch -> batch.unfinishedTasks == 0);
         return !due.isEmpty();
     }
 
@@ -150,53 +180,107 @@ public final class ParallelApply {
         });
     }
 
-    /** A job that has been queued. */
-    public final class Task {
-        private final Job job;
-        private final boolean exclusive;
+    /** Jobs that one thread applies together. */
+    private final class Batch {
+        final boolean isExclusive;
+        final List<Task> tasks = new ArrayList<>();
+        final FutureTask<?> work = new FutureTask<>(this::apply, null);
+        int unfinishedTasks;
+
+        /** It takes no more jobs, and any thread may begin it. */
+        boolean closed;
+
         private final Changes rows = spare.isEmpty() ? new Changes() : spare.removeLast();
-        private final FutureTask<?> work;
+        private long bytes;
+        private boolean rowsTaken;
+
         /** The loop has turned to it, though a helper may have begun. */
         private volatile boolean wanted;
 
-        private boolean finished;
+        @SuppressWarnings("UnusedVariable") // keeps the reads from being optimised away
+        private int sink;
 
-        private Task(Job job, boolean exclusive) {
-            this.job = job;
-            this.exclusive = exclusive;
-            this.work = new FutureTask<>(this::apply, null);
+        Batch(boolean isExclusive) {
+            this.isExclusive = isExclusive;
             rows.setNumber(checkpoint.get().number());
         }
 
-        private void apply() {
-            if (heldBytes.get() < MAX_HELD_BYTES) {
-                job.apply(rows);
-                heldBytes.addAndGet(rows.bytes());
-                if (!wanted) {
-                    counters.count(APPLIES_BESIDE_LOOP);
-                }
+        Task add(Job job) {
+            Task task = new Task(job, this);
+            tasks.add(task);
+            unfinishedTasks++;
+            bytes += job.bytes();
+            if (bytes >= BATCH_BYTES) {
+                close();
+            }
+            return task;
+        }
+
+        void close() {
+            if (!closed) {
+                closed = true;
+                queue.add(work);
             }
         }
 
-        private void runHere() {
+        private void apply() {
+            for (int i = 0; i < tasks.size(); i++) {
+                sink += tasks.get(i).job.touch();
+            }
+            Lookahead lookahead = new Lookahead();
+            tasks.forEach(task -> task.job.prefetch(lookahead));
+            lookahead.run();
+            int applied = 0;
+            while (applied < tasks.size() && heldBytes.get() + rows.bytes() < MAX_HELD_BYTES) {
+                tasks.get(applied++).job.apply(rows);
+            }
+            heldBytes.addAndGet(rows.bytes());
+            if (!wanted) {
+                counters.add(APPLIES_BESIDE_LOOP, applied);
+            }
+        }
+
+        void runHere() {
+            closed = true;
             wanted = true;
             work.run();
         }
 
-        /** Runs the job here if no helper has begun it, and otherwise waits for it. */
-        public void finish() {
-            if (finished) {
+        /** Runs it here if no helper has begun it, and otherwise waits for it. */
+        void takeRows() {
+            if (rowsTaken) {
                 return;
             }
             runHere();
             loop.join(work);
-            finished = true;
+            rowsTaken = true;
             heldBytes.addAndGet(-rows.bytes());
             if (rows.bytes() <= MAX_REUSED_BYTES) {
                 spare.add(rows);
             }
             checkpoint.get().takeRows(rows);
-            job.finish();
+        }
+    }
+
+    /** A job that has been queued. */
+    public static final class Task {
+        private final Job job;
+        private final Batch batch;
+        private boolean finished;
+
+        private Task(Job job, Batch batch) {
+            this.job = job;
+            this.batch = batch;
+        }
+
+        /** Has its whole batch applied first. */
+        public void finish() {
+            if (!finished) {
+                batch.takeRows();
+                finished = true;
+                batch.unfinishedTasks--;
+                job.finish();
+            }
         }
     }
 }

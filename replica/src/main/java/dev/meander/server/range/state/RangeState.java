@@ -181,8 +181,8 @@ public interface RangeState {
     @Nullable
     Object apply(Command command, Changes changes);
 
-    /** Is told of the commands that are to be applied next, so that their cache misses can overlap. It changes nothing. */
-    default void prefetch(List<Command> next) {}
+    /** Adds what applying this command will need. It is called for the next few, on the thread that will apply them. */
+    default void prefetch(Command command, Lookahead lookahead) {}
 
     /** Whether it is resident, and only its replica leads to it. Another thread may then apply writes while the loop goes on. */
     default boolean isSelfContained() {

@@ -7,6 +7,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Loop;
 import dev.meander.server.base.Counters;
 import dev.meander.server.config.Settings;
+import dev.meander.server.range.state.Lookahead;
 import dev.meander.storage.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,6 +81,41 @@ class ParallelApplyTest {
     }
 
     @Test
+    void aRoundIsAppliedAtOnceAndItsRowsAreTakenOnce() {
+        ParallelApply.Task first = add("a", false);
+        start("b", false);
+
+        first.finish();
+        assertThat(events).containsExactly("apply a", "apply b", "finish a");
+        long bytes = checkpoint.bytes();
+        assertThat(bytes).isGreaterThan(2 << 20);
+
+        apply.finishAll();
+        assertThat(events).hasSize(4).endsWith("finish b");
+        assertThat(checkpoint.bytes()).isEqualTo(bytes);
+    }
+
+    @Test
+    void aJobDoesNotJoinABatchThatTheLoopHasHadToRunEarly() {
+        add("a", false).finish();
+        start("b", false);
+        apply.finishAll();
+
+        assertThat(events).containsExactly("apply a", "finish a", "apply b", "finish b");
+    }
+
+    @Test
+    void aBatchStopsOnceTooManyRowsAreHeld() {
+        for (int i = 0; i < 10; i++) {
+            add("a", false);
+        }
+        apply.finishAll();
+
+        assertThat(events).filteredOn("apply a"::equals).hasSize(4);
+        assertThat(events).filteredOn("finish a"::equals).hasSize(10);
+    }
+
+    @Test
     void aSmallServerSharesOnlyLargeRounds() {
         apply.setCores(2);
         assertThat(apply.isWorthSharing(10_000)).isFalse();
@@ -89,7 +125,26 @@ class ParallelApplyTest {
     }
 
     private ParallelApply.Task start(String name, boolean exclusive) {
+        ParallelApply.Task task = add(name, exclusive);
+        apply.start(1);
+        return task;
+    }
+
+    private ParallelApply.Task add(String name, boolean exclusive) {
         ParallelApply.Job job = new ParallelApply.Job() {
+            @Override
+            public long bytes() {
+                return 200;
+            }
+
+            @Override
+            public int touch() {
+                return 0;
+            }
+
+            @Override
+            public void prefetch(Lookahead lookahead) {}
+
             @Override
             public void apply(Changes changes) {
                 events.add("apply " + name);
@@ -104,9 +159,7 @@ class ParallelApplyTest {
                 events.add("finish " + name);
             }
         };
-        ParallelApply.Task task = apply.add(job, exclusive);
-        apply.start(1);
-        return task;
+        return apply.add(job, exclusive);
     }
 
     private static final class Host implements Loop {
