@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * nearly double each wait. ZGC's heap is shared memory, which by default gets none unless the process asks for each with
  * {@code MADV_COLLAPSE}. Kernels before 6.1 refuse that, as do those whose {@code shmem_enabled} is {@code deny}.
  *
- * <p>The kernel copies each page, in a millisecond or so. That would slow a start, so it begins when the server is ready, and
- * takes a twentieth of the processors. See journal/huge-pages.md.
+ * <p>The kernel copies each page, in a millisecond or so. That would slow a start, so it begins once the server has been ready for
+ * as long as it took to start, and takes a twentieth of the processors. See journal/huge-pages.md.
  */
 final class HugePages {
     private static final Logger LOG = LoggerFactory.getLogger(HugePages.class);
@@ -42,6 +43,7 @@ final class HugePages {
 
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
+    private static final Duration LONGEST_START = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration PAUSE_AFTER_REFUSALS = Duration.ofMinutes(10);
 
@@ -67,6 +69,8 @@ final class HugePages {
 
     private static void run() {
         try {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.min(
+                    ManagementFactory.getRuntimeMXBean().getUptime(), LONGEST_START.toMillis())));
             HugePages pages = heapPages().isEmpty() ? null : new HugePages();
             while (pages != null) {
                 Uninterruptibles.sleepUninterruptibly(pages.collapseNew() ? PAUSE : PAUSE_AFTER_REFUSALS);

@@ -37,9 +37,9 @@ public interface Disk extends BlockGuide {
     interface RowReader {
         void row(Key key, byte[] name, byte[] value);
 
-        /** The same in an array that will be reused, for a reader that can do without copies. */
-        default void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
-            row(key, Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+        /** The same in an array that will be reused, for a reader that can do without copies and objects. */
+        default void row(long cell, long hash, byte[] bytes, int nameAt, int valueAt, int end) {
+            row(new Key(cell, hash), Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
         }
 
         /** Whether it wants no more rows. Asked after each. */

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -31,6 +32,14 @@ final class Store {
 
     private static final long ROOMY_BYTES = 4 * Sweep.SLACK_BYTES;
 
+    /** For so much that is stored, a server may be a second at loading it and warming up. */
+    private static final long BYTES_PER_STARTING_SECOND = 256 << 20;
+
+    private static final long MOST_STARTING_SECONDS = 30;
+
+    /** A larger merge can wait for the end of a start. */
+    private static final long SMALL_MERGE_BYTES = 32 << 20;
+
     private record Merging(Merge merge, MergePace pace) {}
 
     private final RunFiles files;
@@ -41,6 +50,7 @@ final class Store {
     private final Sweep sweep;
     private final Thinning thinning = new Thinning(System.nanoTime());
     private final Scrub scrub = new Scrub(System.nanoTime());
+    private final long startedByNanos;
 
     /** By the level of the result, so that small merges go on beside a large one. */
     private final Map<Integer, Merging> merging = new HashMap<>();
@@ -78,6 +88,8 @@ final class Store {
         this.reporter = reporter;
         this.workers = workers;
         this.committed = publish(runs);
+        this.startedByNanos = System.nanoTime()
+                + TimeUnit.SECONDS.toNanos(Math.min(MOST_STARTING_SECONDS, runs.bytes() / BYTES_PER_STARTING_SECOND));
         this.sweep = new Sweep(runs, leastSliceBytes, Sweep.SLACK_BYTES, new SplittableRandom(), System.nanoTime());
     }
 
@@ -263,7 +275,9 @@ final class Store {
         if (makingRoom || System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        if (sweep.isDue(runs, !largerThanMemory && space.fits(ROOMY_BYTES), System.nanoTime())
+        boolean unhurried = !largerThanMemory && space.fits(ROOMY_BYTES);
+        boolean starting = unhurried && System.nanoTime() - startedByNanos < 0;
+        if (!starting && sweep.isDue(runs, unhurried, System.nanoTime())
                 && space.fits(sweep.roomNeeded(runs))) {
             Optional<Merge> substitute =
                     sweep.substitute(runs).filter(merge -> merge.bytes() <= sweep.roomNeeded(runs));
@@ -276,7 +290,9 @@ final class Store {
             }
         }
         List<Merge> due = Merge.due(runs, largerThanMemory, this::isBeingMerged);
-        if (!merging.containsKey(Run.SLICE)) {
+        if (starting) {
+            due.removeIf(merge -> merge.bytes() > SMALL_MERGE_BYTES);
+        } else if (!merging.containsKey(Run.SLICE)) {
             sweep.nextSlice(runs).ifPresent(due::add);
         }
         for (Merge merge : due) {

@@ -688,7 +688,7 @@ public final class GroundState implements RangeState {
     @Override
     public Loader loader() {
         return new Loader() {
-            final IndexBuilder builder = new IndexBuilder();
+            final IndexBuilder builder = new IndexBuilder(items);
             // Nothing is applied meanwhile, and there may be no room for the notes twice.
             final boolean readsNotes = !open;
             final Notes loadedNotes = open ? notes : new Notes(span.start());
@@ -698,16 +698,16 @@ public final class GroundState implements RangeState {
 
             @Override
             public void row(Key key, byte[] name, byte[] value) {
-                row(key, Bytes.concat(name, value), 0, name.length, name.length + value.length);
+                row(key.cell(), key.hash(), Bytes.concat(name, value), 0, name.length, name.length + value.length);
             }
 
             @Override
-            public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+            public void row(long cell, long hash, byte[] bytes, int nameAt, int valueAt, int end) {
                 if (GroundRows.isItem(bytes, nameAt)) {
-                    builder.add(key, bytes, nameAt, bytes, valueAt, end);
+                    builder.add(cell, hash, bytes, nameAt, bytes, valueAt, end);
                     newest = Math.max(newest, Rows.version(bytes, valueAt));
                 } else if (Notes.isPage(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
-                    takePage(key, Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+                    takePage(new Key(cell, hash), Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
                 }
             }
 

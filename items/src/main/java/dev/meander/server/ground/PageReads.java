@@ -101,7 +101,7 @@ final class PageReads {
 
         // The reading thread's, until it is done.
         private final List<GroundIndex> built = new ArrayList<>();
-        private IndexBuilder builder = new IndexBuilder();
+        private IndexBuilder builder = new IndexBuilder(0);
 
         Read(RangeState.Reads reads) {
             this.reads = reads;
@@ -152,7 +152,7 @@ final class PageReads {
 
         private void endPage() {
             built.add(builder.build());
-            builder = new IndexBuilder();
+            builder = new IndexBuilder(0);
         }
 
         /** False if the claim has been cancelled. */

@@ -20,7 +20,6 @@ final class HomeLoader implements RangeState.Loader {
     /** One for each length. The table copies a name. */
     private byte[][] names = {};
 
-    private ByteBuffer copy = ByteBuffer.allocate(0);
     private boolean sized;
 
     /** Leaves out the receipts up to version {@code expired}. */
@@ -37,13 +36,14 @@ final class HomeLoader implements RangeState.Loader {
     }
 
     @Override
-    public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
-        if (copy.capacity() < end - valueAt) {
-            copy = ByteBuffer.allocate(2 * (end - valueAt));
-        }
+    public void row(long cell, long hash, byte[] bytes, int nameAt, int valueAt, int end) {
         byte[] name = nameOfLength(valueAt - nameAt);
         System.arraycopy(bytes, nameAt, name, 0, name.length);
-        put(key, name, copy.clear().put(bytes, valueAt, end - valueAt).flip());
+        if (isItem(name) && HomeRow.isPlain(bytes, valueAt, end, expired)) {
+            sizedTable().add(cell, name, HomeRow.cell(bytes, valueAt), HomeRow.version(bytes, valueAt));
+        } else {
+            put(new Key(cell, hash), name, ByteBuffer.wrap(Arrays.copyOfRange(bytes, valueAt, end)));
+        }
     }
 
     @Override
@@ -52,18 +52,23 @@ final class HomeLoader implements RangeState.Loader {
     }
 
     private void put(Key key, byte[] name, ByteBuffer value) {
-        if (KeySegment.isSegment(name)) {
+        if (isItem(name)) {
+            sizedTable().put(key.cell(), name, HomeRow.decode(value).asLoaded(expired));
+        } else if (KeySegment.isSegment(name)) {
             segments.add(KeySegment.ofRow(key, name, value));
-            return;
         }
-        if (CutRows.isCut(name)) {
-            return;
-        }
+    }
+
+    private static boolean isItem(byte[] name) {
+        return !KeySegment.isSegment(name) && !CutRows.isCut(name);
+    }
+
+    private HomeTable sizedTable() {
         if (!sized) {
             sized = true;
             table.presize(expectedRows);
         }
-        table.put(key.cell(), name, HomeRow.decode(value).asLoaded(expired));
+        return table;
     }
 
     private byte[] nameOfLength(int length) {

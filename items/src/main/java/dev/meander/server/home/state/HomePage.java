@@ -133,6 +133,13 @@ final class HomePage {
         }
     }
 
+    /** See {@link HomeTable#add}. */
+    void add(long key, byte[] name, long cell, long version) {
+        int at = rows.add(name);
+        index(key, at);
+        rows.set(at, cell, version);
+    }
+
     /** Gives the name and place, without receipts, of each item from this key on that is newer than the version. */
     void list(long from, long since, List<byte[]> prefixes, BiConsumer<byte[], HomeRow> action) {
         for (int at = 0; at < rows.end(); at = rows.next(at)) {

@@ -1,7 +1,10 @@
 package dev.meander.server.home.state;
 
 import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +21,12 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
 
     private static final int FIXED_BYTES = 16;
     private static final int RECEIPT_BYTES = 25;
+    private static final int STAMP_AT = 9;
     private static final int EXISTED = 1;
     private static final int CONFLICT = 2;
     private static final int WITH_FIELDS = 4;
     private static final byte DEADLINE = 0x40;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** A client's last write of this name and how it went. It expires when its home has forgotten its version and its stamp.
      *
@@ -80,6 +85,31 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
                     (flags & WITH_FIELDS) == 0 ? ByteString.EMPTY : ByteString.copyFrom(bytes, bytes.getShort())));
         }
         return new HomeRow(cell, version, deadline, receipts);
+    }
+
+    /** Whether a stored row is of an item that exists, with no deadline and no receipt past this version. */
+    static boolean isPlain(byte[] bytes, int from, int to, long expired) {
+        for (int at = from + FIXED_BYTES; at < to; at += RECEIPT_BYTES) {
+            if (bytes[at] == DEADLINE
+                    || (bytes[at] & WITH_FIELDS) != 0
+                    || Receipt.lapse(longAt(bytes, at + STAMP_AT), longAt(bytes, at + STAMP_AT + Long.BYTES)) > expired) {
+                return false;
+            }
+        }
+        return cell(bytes, from) != NOWHERE;
+    }
+
+    /** Of the stored row that starts there. */
+    static long cell(byte[] bytes, int at) {
+        return longAt(bytes, at);
+    }
+
+    static long version(byte[] bytes, int at) {
+        return longAt(bytes, at + Long.BYTES);
+    }
+
+    private static long longAt(byte[] bytes, int at) {
+        return (long) LONG.get(bytes, at);
     }
 
     public byte[] encode() {

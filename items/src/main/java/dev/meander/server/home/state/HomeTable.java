@@ -79,6 +79,18 @@ public final class HomeTable {
         memoryBytes -= page.memoryBytes();
         page.put(key, name, row);
         earliestDeadline = Math.min(earliestDeadline, page.earliestDeadline());
+        grown(page, key);
+    }
+
+    /** Of an item that exists, has no deadline and no receipt, and has no row here yet. */
+    void add(long key, byte[] name, long cell, long version) {
+        HomePage page = directory[slot(key)];
+        memoryBytes -= page.memoryBytes();
+        page.add(key, name, cell, version);
+        grown(page, key);
+    }
+
+    private void grown(HomePage page, long key) {
         memoryBytes += page.memoryBytes();
         // Keys that crowd together, as in a load in key order, must not blow up the directory.
         if (page.rowBytes() > PAGE_BYTES

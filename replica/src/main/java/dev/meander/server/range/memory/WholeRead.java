@@ -28,9 +28,9 @@ final class WholeRead implements Disk.RowReader {
     }
 
     @Override
-    public void row(Key key, byte[] bytes, int nameAt, int valueAt, int end) {
+    public void row(long cell, long hash, byte[] bytes, int nameAt, int valueAt, int end) {
         rows++;
-        loader.row(key, bytes, nameAt, valueAt, end);
+        loader.row(cell, hash, bytes, nameAt, valueAt, end);
     }
 
     /** If so once the read has ended, the loader may lack rows. */
