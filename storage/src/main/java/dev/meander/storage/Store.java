@@ -275,9 +275,9 @@ final class Store {
         if (makingRoom || System.nanoTime() - nextMergeNanos < 0) {
             return;
         }
-        boolean unhurried = !largerThanMemory && space.fits(ROOMY_BYTES);
-        boolean starting = unhurried && System.nanoTime() - startedByNanos < 0;
-        if (!starting && sweep.isDue(runs, unhurried, System.nanoTime())
+        boolean roomy = space.fits(ROOMY_BYTES);
+        boolean starting = roomy && System.nanoTime() - startedByNanos < 0;
+        if (!starting && sweep.isDue(runs, roomy && !largerThanMemory, System.nanoTime())
                 && space.fits(sweep.roomNeeded(runs))) {
             Optional<Merge> substitute =
                     sweep.substitute(runs).filter(merge -> merge.bytes() <= sweep.roomNeeded(runs));
