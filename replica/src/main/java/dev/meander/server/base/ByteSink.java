@@ -12,11 +12,17 @@ import java.util.Arrays;
 public final class ByteSink {
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_KEPT_BYTES = 64 << 10;
+
+    /** A larger array is kept only while it is needed, as in an import: growing it anew each time took a tenth of the loop. */
+    private static final int MAX_NEEDED_BYTES = 4 << 20;
+
+    private static final int TAKES_UNTIL_UNNEEDED = 32;
     private static final byte[] EMPTY = {};
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
     private byte[] bytes = EMPTY;
     private int size;
+    private int smallTakes;
 
     public int size() {
         return size;
@@ -55,7 +61,8 @@ public final class ByteSink {
     /** Leaves it empty. */
     public byte[] take() {
         byte[] taken = Arrays.copyOf(bytes, size);
-        bytes = bytes.length > MAX_KEPT_BYTES ? EMPTY : bytes;
+        smallTakes = size > MAX_KEPT_BYTES / 2 ? 0 : Math.min(smallTakes + 1, TAKES_UNTIL_UNNEEDED);
+        bytes = bytes.length > (smallTakes < TAKES_UNTIL_UNNEEDED ? MAX_NEEDED_BYTES : MAX_KEPT_BYTES) ? EMPTY : bytes;
         size = 0;
         return taken;
     }
