@@ -6,6 +6,10 @@ import java.util.ArrayDeque;
  * Lets imports have what a server can spare. Bulk inserts queue here, and begin at a rate that rises while the loop is
  * punctual and falls when it is late. Lateness shows all that other callers would suffer from: a busy loop, a want of
  * processors, and the collector's pauses. A server without other callers may be far later, but not enough to cost it a lease.
+ *
+ * <p>Importers wait for their slowest server, so one server's rate is the whole cluster's. A server that is far more starved than
+ * its peers halves what it has been taking, and no more. If that is no cure then the import is not the cause, and it will
+ * step aside as a straggler.
  */
 public final class ImportPace {
     /** How often {@link #tick} is to be called while there are inserts. */
@@ -25,6 +29,9 @@ public final class ImportPace {
 
     private static final double RISE_ALONE = 1.1;
 
+    /** The weight of a tick in {@link #taken}, which thus looks back about two seconds. */
+    private static final double TICK_WEIGHT = 0.01;
+
     /** Well within a caller's timeout. */
     private static final long MAX_WAIT_NANOS = 2_000_000_000L;
 
@@ -33,6 +40,11 @@ public final class ImportPace {
     private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
     private long queuedBytes;
     private double rate = FIRST_RATE;
+
+    /** Bytes a second that have begun lately, while the server was not starved. */
+    private double taken;
+
+    private long begunSinceTick;
 
     /** In bytes. An insert may overdraw it. */
     private double credit;
@@ -47,11 +59,17 @@ public final class ImportPace {
     }
 
     /** {@code lateNanos} is how long after its time this call comes. */
-    public void tick(long lateNanos, boolean hasCallers) {
+    public void tick(long lateNanos, boolean hasCallers, boolean starved) {
         credit = Math.min(
                 credit + rate * (double) (TICK_NANOS + Math.min(lateNanos, TICK_NANOS)) / 1e9, (double) queuedBytes);
-        if (lateNanos > (hasCallers ? LATE_FOR_CALLERS_NANOS : LATE_FOR_PEERS_NANOS)) {
+        if (!starved) {
+            taken += TICK_WEIGHT * (1e9 * (double) begunSinceTick / TICK_NANOS - taken);
+        }
+        begunSinceTick = 0;
+        if (hasCallers ? starved || lateNanos > LATE_FOR_CALLERS_NANOS : !starved && lateNanos > LATE_FOR_PEERS_NANOS) {
             rate = Math.max(LEAST_RATE, rate * FALL);
+        } else if (starved) {
+            rate = Math.max(LEAST_RATE, taken / 2);
         } else if (credit < (double) queuedBytes) {
             rate *= hasCallers ? RISE_BESIDE_CALLERS : RISE_ALONE;
         }
@@ -64,6 +82,7 @@ public final class ImportPace {
             queuedBytes -= next.bytes;
             if (credit > 0) {
                 credit -= next.bytes;
+                begunSinceTick += next.bytes;
                 next.begin.run();
             } else {
                 next.refuse.run();

@@ -98,7 +98,7 @@ public final class InsertService {
 
     private void tick(long dueNanos) {
         long now = services.loop().nanos();
-        pace.tick(replicas.isNearlyStarved() ? Long.MAX_VALUE : now - dueNanos, callers.exist(now));
+        pace.tick(now - dueNanos, callers.exist(now), replicas.isNearlyStarved());
         long period = services.clock().now()
                 / (ImportPace.TICK_NANOS / 1000 * (1 + services.map().serverCount() / SERVERS_PER_TICK));
         if (period != releasedPeriod) {

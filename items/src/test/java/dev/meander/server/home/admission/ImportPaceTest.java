@@ -14,6 +14,7 @@ class ImportPaceTest {
     private long begunBytes;
     private int waiting;
     private int refused;
+    private boolean starved;
 
     /** A loop that needs 5 ns for a byte is 3 ms late after 0.6 MB, and 50 ms late after 10 MB. */
     @Test
@@ -31,6 +32,28 @@ class ImportPaceTest {
 
         assertThat(run(1, true, 100_000)).isBetween(1_000_000L, 2_500_000L);
         assertThat(refused).isPositive();
+    }
+
+    @Test
+    void aStarvedServerWithoutCallersGoesOnAtHalfItsRate() {
+        run(8, false, 20);
+        long before = run(2, false, 20);
+
+        starved = true;
+        run(3, false, 20);
+        assertThat(run(2, false, 20)).isBetween(before * 4 / 10, before * 6 / 10);
+
+        starved = false;
+        assertThat(run(2, false, 20)).isGreaterThan(before * 8 / 10);
+    }
+
+    @Test
+    void aStarvedServerWithCallersKeepsToTheLeastRate() {
+        run(3, true, 5);
+        starved = true;
+        run(1, true, 0);
+
+        assertThat(run(1, true, 0)).isLessThan(1_200_000);
     }
 
     /** The bytes that begin, with more always waiting. */
@@ -53,7 +76,7 @@ class ImportPaceTest {
             long released = begunBytes;
             pace.release(now);
             now += TICK_NANOS;
-            pace.tick((begunBytes - released) * nanosPerByte, hasCallers);
+            pace.tick((begunBytes - released) * nanosPerByte, hasCallers, starved);
         }
         return begunBytes - before;
     }
