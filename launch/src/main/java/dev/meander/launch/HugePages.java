@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.meander.server.config.Settings;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -85,7 +86,9 @@ final class HugePages {
         List<Long> pages = heapPages();
         done.retainAll(new HashSet<>(pages));
         int refusals = 0;
-        int rests = Math.max(1, SHARE_OF_PROCESSORS / Runtime.getRuntime().availableProcessors() - 1);
+        // The servers of a local cluster are each told their share.
+        int processors = Integer.getInteger(Settings.MOST_QUERY_THREADS, Runtime.getRuntime().availableProcessors());
+        int rests = Math.max(1, SHARE_OF_PROCESSORS / Math.max(1, processors) - 1);
         for (long page : pages) {
             if (done.contains(page)) {
                 continue;

@@ -60,10 +60,10 @@ public final class ImportPace {
 
     /** {@code lateNanos} is how long after its time this call comes. */
     public void tick(long lateNanos, boolean hasCallers, boolean starved) {
-        credit = Math.min(
-                credit + rate * (double) (TICK_NANOS + Math.min(lateNanos, TICK_NANOS)) / 1e9, (double) queuedBytes);
+        double seconds = (double) (TICK_NANOS + Math.min(lateNanos, TICK_NANOS)) / 1e9;
+        credit = Math.min(credit + rate * seconds, (double) queuedBytes);
         if (!starved) {
-            taken += TICK_WEIGHT * (1e9 * (double) begunSinceTick / TICK_NANOS - taken);
+            taken += TICK_WEIGHT * ((double) begunSinceTick / seconds - taken);
         }
         begunSinceTick = 0;
         if (hasCallers ? starved || lateNanos > LATE_FOR_CALLERS_NANOS : !starved && lateNanos > LATE_FOR_PEERS_NANOS) {

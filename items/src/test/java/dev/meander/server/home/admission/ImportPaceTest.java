@@ -41,7 +41,7 @@ class ImportPaceTest {
 
         starved = true;
         run(3, false, 20);
-        assertThat(run(2, false, 20)).isBetween(before * 4 / 10, before * 6 / 10);
+        assertThat(run(2, false, 20)).isBetween(before * 3 / 10, before * 6 / 10);
 
         starved = false;
         assertThat(run(2, false, 20)).isGreaterThan(before * 8 / 10);

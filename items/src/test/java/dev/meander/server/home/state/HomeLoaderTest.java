@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class HomeLoaderTest {
-    private static final long EXPIRED = 100;
+    private static final long EXPIRED = 10_000;
 
     @Test
     void aRowReadInPlaceKeepsItsDeadlineAndItsLiveReceipts() {
@@ -26,7 +26,7 @@ class HomeLoaderTest {
         HomeLoader loader = new HomeLoader(Span.HOMES, 100, EXPIRED, (table, _) -> loaded.add(table));
         for (int i = 0; i < 5000; i++) {
             ItemName name = ItemName.of("bikes".getBytes(UTF_8), ("bike-" + i).getBytes(UTF_8));
-            HomeRow row = anyRow(random);
+            HomeRow row = anyRow(random, EXPIRED - 2500 + i);
             rows.put(name, row.asLoaded(EXPIRED));
             byte[] bytes = Bytes.concat(new byte[3], name.bytes(), row.encode(), new byte[2]);
             loader.row(name.homeKey().cell(), 0, bytes, 3, 3 + name.bytes().length, bytes.length - 2);
@@ -37,14 +37,14 @@ class HomeLoaderTest {
     }
 
     /** Stamps and versions fall on both sides of {@link #EXPIRED}. */
-    private static HomeRow anyRow(SplittableRandom random) {
+    private static HomeRow anyRow(SplittableRandom random, long version) {
         boolean exists = random.nextInt(8) > 0;
         List<Receipt> receipts = new ArrayList<>();
         if (!exists || random.nextBoolean()) {
             ByteString fields = random.nextInt(4) == 0 ? ByteString.copyFromUtf8("fields") : ByteString.EMPTY;
-            receipts.add(new Receipt(7, random.nextLong(97, 103), random.nextLong(97, 103), exists, false, fields));
+            receipts.add(new Receipt(7, EXPIRED + random.nextLong(-3, 3), version, exists, false, fields));
         }
         long deadline = exists && random.nextInt(4) == 0 ? random.nextLong(1, 1000) : 0;
-        return new HomeRow(exists ? random.nextLong(1L << 40) : HomeRow.NOWHERE, 90, deadline, receipts);
+        return new HomeRow(exists ? random.nextLong(1L << 40) : HomeRow.NOWHERE, version, deadline, receipts);
     }
 }

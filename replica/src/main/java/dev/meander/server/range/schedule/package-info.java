@@ -6,8 +6,8 @@
  * slices grow, so that this work keeps a quarter of the time. The results still leave together, after 2 ms at the
  * latest.
  *
- * <p><b>Applying.</b> When a round has enough committed writes, each range's become a <em>job</em>, and up to three
- * helper threads take the jobs ({@code ParallelApply}). The loop goes on with Raft meanwhile, also for those ranges. Four
+ * <p><b>Applying.</b> When a round has enough committed writes, each range's become a <em>job</em>. A helper thread
+ * takes the round's jobs together, or up to three if it is large ({@code ParallelApply}). The loop goes on with Raft meanwhile, also for those ranges. Four
  * rules keep that safe:
  *
  * <ol>
