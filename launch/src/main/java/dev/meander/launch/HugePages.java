@@ -70,8 +70,8 @@ final class HugePages {
 
     private static void run() {
         try {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.min(
-                    ManagementFactory.getRuntimeMXBean().getUptime(), LONGEST_START.toMillis())));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(
+                    Math.min(ManagementFactory.getRuntimeMXBean().getUptime(), LONGEST_START.toMillis())));
             HugePages pages = heapPages().isEmpty() ? null : new HugePages();
             while (pages != null) {
                 Uninterruptibles.sleepUninterruptibly(pages.collapseNew() ? PAUSE : PAUSE_AFTER_REFUSALS);
@@ -87,7 +87,8 @@ final class HugePages {
         done.retainAll(new HashSet<>(pages));
         int refusals = 0;
         // The servers of a local cluster are each told their share.
-        int processors = Integer.getInteger(Settings.MOST_QUERY_THREADS, Runtime.getRuntime().availableProcessors());
+        int processors = Integer.getInteger(
+                Settings.MOST_QUERY_THREADS, Runtime.getRuntime().availableProcessors());
         int rests = Math.max(1, SHARE_OF_PROCESSORS / Math.max(1, processors) - 1);
         for (long page : pages) {
             if (done.contains(page)) {

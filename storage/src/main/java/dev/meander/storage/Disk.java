@@ -39,7 +39,10 @@ public interface Disk extends BlockGuide {
 
         /** The same in an array that will be reused, for a reader that can do without copies and objects. */
         default void row(long cell, long hash, byte[] bytes, int nameAt, int valueAt, int end) {
-            row(new Key(cell, hash), Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+            row(
+                    new Key(cell, hash),
+                    Arrays.copyOfRange(bytes, nameAt, valueAt),
+                    Arrays.copyOfRange(bytes, valueAt, end));
         }
 
         /** Whether it wants no more rows. Asked after each. */

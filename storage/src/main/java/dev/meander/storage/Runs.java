@@ -151,7 +151,8 @@ record Runs(List<Run> list) {
         MergedRows rows = new MergedRows(list, new SpanSet(spans));
         for (PackedRow row = rows.next(); row != null && (salvage || rows.isWhole()); row = rows.next()) {
             if (!row.isDeletion()) {
-                reader.row(row.cell, row.hash, row.bytes, row.start + PackedRow.HEADER_BYTES, row.valueStart(), row.end());
+                reader.row(
+                        row.cell, row.hash, row.bytes, row.start + PackedRow.HEADER_BYTES, row.valueStart(), row.end());
                 if (reader.isFull()) {
                     break;
                 }

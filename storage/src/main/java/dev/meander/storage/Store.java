@@ -277,7 +277,8 @@ final class Store {
         }
         boolean roomy = space.fits(ROOMY_BYTES);
         boolean starting = roomy && System.nanoTime() - startedByNanos < 0;
-        if (!starting && sweep.isDue(runs, roomy && !largerThanMemory, System.nanoTime())
+        if (!starting
+                && sweep.isDue(runs, roomy && !largerThanMemory, System.nanoTime())
                 && space.fits(sweep.roomNeeded(runs))) {
             Optional<Merge> substitute =
                     sweep.substitute(runs).filter(merge -> merge.bytes() <= sweep.roomNeeded(runs));

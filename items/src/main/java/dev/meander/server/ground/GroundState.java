@@ -707,7 +707,10 @@ public final class GroundState implements RangeState {
                     builder.add(cell, hash, bytes, nameAt, bytes, valueAt, end);
                     newest = Math.max(newest, Rows.version(bytes, valueAt));
                 } else if (Notes.isPage(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
-                    takePage(new Key(cell, hash), Arrays.copyOfRange(bytes, nameAt, valueAt), Arrays.copyOfRange(bytes, valueAt, end));
+                    takePage(
+                            new Key(cell, hash),
+                            Arrays.copyOfRange(bytes, nameAt, valueAt),
+                            Arrays.copyOfRange(bytes, valueAt, end));
                 }
             }
 

@@ -144,7 +144,8 @@ final class NoteSeries {
 
     /** Reads the step's buckets, and the room for its note. */
     long touch(ChangeRecord step) {
-        long sum = highestByBucket[bucket(step.cell(), step.name())] + highestByBucket[bucket(step.origin(), step.name())];
+        long sum =
+                highestByBucket[bucket(step.cell(), step.name())] + highestByBucket[bucket(step.origin(), step.name())];
         return last == null ? sum : sum + last.touch();
     }
 

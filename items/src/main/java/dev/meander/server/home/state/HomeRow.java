@@ -92,7 +92,8 @@ public record HomeRow(long cell, long version, long deadline, List<Receipt> rece
         for (int at = from + FIXED_BYTES; at < to; at += RECEIPT_BYTES) {
             if (bytes[at] == DEADLINE
                     || (bytes[at] & WITH_FIELDS) != 0
-                    || Receipt.lapse(longAt(bytes, at + STAMP_AT), longAt(bytes, at + STAMP_AT + Long.BYTES)) > expired) {
+                    || Receipt.lapse(longAt(bytes, at + STAMP_AT), longAt(bytes, at + STAMP_AT + Long.BYTES))
+                            > expired) {
                 return false;
             }
         }

@@ -35,7 +35,6 @@ import dev.meander.wire.InsertRequest;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
 import dev.meander.wire.WriteResult;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -404,7 +403,8 @@ public final class HomeState implements RangeState {
         HomeBatch batch = command.getHome();
         if (batch.getWritesCount() == 0 && batch.getRecords().size() < SMALL_ENTRY_BYTES) {
             RowPrefetch prefetch = lookahead.part(RowPrefetch.class, () -> new RowPrefetch(RowPrefetch.CAPACITY));
-            WriteRecords.of(batch).forEach(write -> prefetch.add(table(), write.change().hash()));
+            WriteRecords.of(batch)
+                    .forEach(write -> prefetch.add(table(), write.change().hash()));
         }
     }
 

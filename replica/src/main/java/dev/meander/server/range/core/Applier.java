@@ -265,7 +265,8 @@ final class Applier {
         @Override
         public int touch() {
             ByteString first = entries[0];
-            return (first.isEmpty() ? 0 : first.byteAt(0) + first.byteAt(first.size() / 2)) + (state.resident() ? 1 : 0);
+            return (first.isEmpty() ? 0 : first.byteAt(0) + first.byteAt(first.size() / 2))
+                    + (state.resident() ? 1 : 0);
         }
 
         @Override
