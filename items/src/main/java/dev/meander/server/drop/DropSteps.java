@@ -71,7 +71,7 @@ record DropSteps(Services services, Replicas replicas, LongConsumer logDone) {
             }
             List<DiskProgress> disks = request.getDisksCount() == 0
                     ? List.of()
-                    : replicas.rollback.progressOf(List.of(replica.raft().members()));
+                    : replicas.rollback.progressOf(replica.raft().members());
             reply.accept(Message.newBuilder().setDropStepReply(taken.toBuilder().addAllDisks(disks)));
         };
         Failure obstacle = leader.obstacle();

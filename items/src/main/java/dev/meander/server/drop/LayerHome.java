@@ -35,7 +35,7 @@ record LayerHome(Services services, RollbackDetector rollback, Replica replica, 
 
     /** How far its voters' disks have got. */
     List<DiskProgress> disks() {
-        return rollback.progressOf(List.of(replica.raft().members()));
+        return rollback.progressOf(replica.raft().members());
     }
 
     /** A new drop. Its stamp is above that of every drop whose cut is chosen. */

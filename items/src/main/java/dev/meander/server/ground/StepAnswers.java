@@ -1,5 +1,6 @@
 package dev.meander.server.ground;
 
+import dev.meander.wire.DiskProgress;
 import com.google.common.collect.Lists;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.StepAnswer;
@@ -125,9 +126,12 @@ public final class StepAnswers {
     }
 
     private StepReply.Builder ofServer(List<Replica> ranges) {
-        return StepReply.newBuilder()
-                .setAllWritable(allWritable.getAsBoolean())
-                .addAllDisks(replicas.rollback.progressOf(
-                        Lists.transform(ranges, range -> range.raft().members())));
+        List<DiskProgress> disks = new ArrayList<>();
+        for (Replica range : ranges) {
+            if (!replicas.rollback.addProgressOf(range.raft().members(), disks)) {
+                break;
+            }
+        }
+        return StepReply.newBuilder().setAllWritable(allWritable.getAsBoolean()).addAllDisks(disks);
     }
 }

@@ -597,7 +597,7 @@ public final class Replicas {
 
         @Override
         public List<DiskProgress> progressOfVoters(Replica replica) {
-            return rollback.progressOf(List.of(replica.raft().members()));
+            return rollback.progressOf(replica.raft().members());
         }
 
         @Override

@@ -352,18 +352,21 @@ public final class RollbackDetector {
     }
 
     /** How far the disks of these voters have got. At their leader, that is past all that they have committed. */
-    public List<DiskProgress> progressOf(Iterable<Members> groups) {
-        // Twice for each write at light load, where a stream took 2% of the loop's time.
+    public List<DiskProgress> progressOf(Members group) {
         List<DiskProgress> disks = new ArrayList<>();
-        for (Members group : groups) {
-            group.getVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
-            group.getOldVotersList().forEach(voter -> addProgress(Ids.nodeOf(voter), disks));
-            if (disks.size() > progress.size()) {
-                // It has all that are known, and the other groups are far from the cache.
-                break;
-            }
-        }
+        addProgressOf(group, disks);
         return disks;
+    }
+
+    /** Adds those of a further group. False if the list then has all disks that are known, so that no group need follow. */
+    public boolean addProgressOf(Members group, List<DiskProgress> disks) {
+        for (int i = 0; i < group.getVotersCount(); i++) {
+            addProgress(Ids.nodeOf(group.getVoters(i)), disks);
+        }
+        for (int i = 0; i < group.getOldVotersCount(); i++) {
+            addProgress(Ids.nodeOf(group.getOldVoters(i)), disks);
+        }
+        return disks.size() <= progress.size();
     }
 
     private void addProgress(long node, List<DiskProgress> disks) {

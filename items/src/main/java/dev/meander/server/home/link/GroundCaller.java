@@ -83,9 +83,9 @@ public final class GroundCaller {
     private final Map<Long, Long> allWritableNanos = new HashMap<>();
 
     private final Map<Long, GroundLink> links = new LinkedHashMap<>();
-    private final List<GroundTarget> due = new ArrayList<>();
+    private List<GroundTarget> due = new ArrayList<>();
     private final List<RangeCall> ownCalls = new ArrayList<>();
-    private final Set<GroundLink> dueLinks = new LinkedHashSet<>();
+    private List<GroundLink> dueLinks = new ArrayList<>();
     private WritableGround reported = WritableGround.getDefaultInstance();
     private boolean flushDue;
 
@@ -309,8 +309,11 @@ public final class GroundCaller {
     }
 
     void flushSoon(GroundLink link) {
-        dueLinks.add(link);
-        flushSoon();
+        if (!link.due) {
+link.due = true;
+dueLinks.add(link);
+flushSoon();
+}
     }
 
     /** The link to a server of this range. Null for this server, which needs none. */
@@ -325,7 +328,8 @@ public final class GroundCaller {
     }
 
     private GroundLink linkTo(long node) {
-        return links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
+        GroundLink link = links.get(node);
+        return link != null ? link : links.computeIfAbsent(node, _ -> new GroundLink(services, this, node));
     }
 
     /** The call goes with this flush, straight to the leader. */
@@ -344,7 +348,9 @@ public final class GroundCaller {
             List<ChangeRecord> steps,
             int stepBytes,
             Consumer<Message> onReply) {
-        request.addAllDisks(disksOf(List.of(steps)));
+        List<DiskProgress> disks = new ArrayList<>();
+addDisksOfHomes(steps, disks);
+request.addAllDisks(disks);
         if (link == null) {
             receive(
                     request.build(),
@@ -390,15 +396,28 @@ public final class GroundCaller {
 
     /** How far those of the voters of the calls' homes have got. */
     List<DiskProgress> disksOfHomes(List<RangeCall> calls) {
-        return disksOf(Lists.transform(calls, RangeCall::steps));
+        List<DiskProgress> disks = new ArrayList<>();
+        for (RangeCall call : calls) {
+            if (!addDisksOfHomes(call.steps(), disks)) {
+                break;
+            }
+        }
+        return disks;
     }
 
-    private List<DiskProgress> disksOf(List<List<ChangeRecord>> steps) {
-        // Looked up lazily, since in a small cluster the first home has all the disks.
-        return replicas.rollback.progressOf(FluentIterable.concat(steps).transform(step -> {
-            Replica home = replicas.owning(Key.home(step.hash()));
-            return home == null ? Members.getDefaultInstance() : home.raft().members();
-        }));
+    /** False once the list has all disks that are known. */
+    private boolean addDisksOfHomes(List<ChangeRecord> steps, List<DiskProgress> disks) {
+        Replica home = null;
+        for (int i = 0; i < steps.size(); i++) {
+            Key key = Key.home(steps.get(i).hash());
+            if (home == null || !home.span().contains(key)) {
+                home = replicas.owning(key);
+                if (home != null && !replicas.rollback.addProgressOf(home.raft().members(), disks)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** By turns a server that shares a range with that one, and so reaches it, and one that shares a home with this. */
@@ -493,8 +512,8 @@ public final class GroundCaller {
     }
 
     private void flush() {
-        List<GroundTarget> flushing = List.copyOf(due);
-        due.clear();
+        List<GroundTarget> flushing = due;
+due = new ArrayList<>();
         flushing.forEach(GroundTarget::flush);
         if (!ownCalls.isEmpty()) {
             List<DiskProgress> disks = disksOfHomes(ownCalls);
@@ -502,8 +521,9 @@ public final class GroundCaller {
             ownCalls.forEach(call -> local.handleOwn(call, disks, call));
             ownCalls.clear();
         }
-        List<GroundLink> used = List.copyOf(dueLinks);
-        dueLinks.clear();
+        List<GroundLink> used = dueLinks;
+dueLinks = new ArrayList<>();
+used.forEach(link -> link.due = false);
         used.forEach(GroundLink::flush);
         flushDue = false;
         if (!due.isEmpty() || !dueLinks.isEmpty()) {

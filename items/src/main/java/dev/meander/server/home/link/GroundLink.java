@@ -58,6 +58,10 @@ final class GroundLink implements Detour.Traveller {
     final long node;
     final Detour detour;
 
+    
+    /** It is among those that its caller's next flush takes. */
+    boolean due;
+
     private final Services services;
     private final GroundCaller caller;
     private final LinkWindow window = new LinkWindow();

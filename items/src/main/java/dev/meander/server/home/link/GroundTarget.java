@@ -321,7 +321,8 @@ final class GroundTarget implements GroundLink.Waiter {
     }
 
     private void sendWhatFits() {
-        if (calls.isEmpty() && isSilent(leader.node())) {
+        GroundLink straight = link(leader.node());
+if (calls.isEmpty() && straight != null && straight.isSilent()) {
             leader.missed(leader.nextVoter(hint), !probes.isEmpty());
             return;
         }
@@ -329,7 +330,7 @@ final class GroundTarget implements GroundLink.Waiter {
         long hop = restNanos == 0 || direct
                 ? leader.node()
                 : caller.crowds.firstHop(leader.node(), members, this::isPrompt);
-        GroundLink link = link(hop);
+        GroundLink link = hop == leader.node() ? straight : link(hop);
         if (link != null && restNanos > 0 && !rested) {
             link.rest(this, hop == leader.node() ? restNanos : caller.crowds.restBeforeCombinerNanos(restNanos));
             return;

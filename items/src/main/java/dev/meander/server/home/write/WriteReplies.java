@@ -41,8 +41,10 @@ final class WriteReplies {
     private final Services services;
     private final Executor beforeFlush;
 
-    /** Oldest first. */
-    private final Set<Outcomes> unanswered = new LinkedHashSet<>();
+    /** The ends of a list of those that are unanswered. */
+    private @Nullable Outcomes oldest;
+
+    private @Nullable Outcomes newest;
 
     private final ArrayDeque<Outcomes> withNews = new ArrayDeque<>();
 
@@ -54,7 +56,13 @@ final class WriteReplies {
     /** Nothing is reported ahead if the tag is 0. {@code ended} runs once each write has its result. */
     Outcomes begin(int writes, long tag, Caller caller, Runnable ended) {
         Outcomes outcomes = new Outcomes(writes, tag, caller, ended);
-        unanswered.add(outcomes);
+        outcomes.older = newest;
+        if (newest == null) {
+            oldest = outcomes;
+        } else {
+            newest.newer = outcomes;
+        }
+        newest = outcomes;
         return outcomes;
     }
 
@@ -65,11 +73,28 @@ final class WriteReplies {
 
     /** Answers the requests that are due, so that only their unfinished writes are in doubt. */
     void tick(long nowNanos) {
-        unanswered.stream()
-                .takeWhile(outcomes -> nowNanos - outcomes.caller.arrivedNanos() >= dueNanos())
-                .filter(outcomes -> outcomes.missing < outcomes.results.length)
-                .toList()
-                .forEach(Outcomes::answer);
+        for (Outcomes next = oldest; next != null && nowNanos - next.caller.arrivedNanos() >= dueNanos(); ) {
+            Outcomes due = next;
+            next = due.newer;
+            if (due.missing < due.results.length) {
+                due.answer();
+            }
+        }
+    }
+
+    private void unlink(Outcomes outcomes) {
+        if (outcomes.older == null) {
+            oldest = outcomes.newer;
+        } else {
+            outcomes.older.newer = outcomes.newer;
+        }
+        if (outcomes.newer == null) {
+            newest = outcomes.older;
+        } else {
+            outcomes.newer.older = outcomes.older;
+        }
+        outcomes.older = null;
+        outcomes.newer = null;
     }
 
     private void reportSaved() {
@@ -87,6 +112,9 @@ final class WriteReplies {
         private @Nullable BitSet unreported;
         private @Nullable Set<RangeHint> hinted;
         private int missing;
+private boolean answered;
+private @Nullable Outcomes older;
+private @Nullable Outcomes newer;
 
         private Outcomes(int count, long tag, Caller caller, Runnable ended) {
             this.results = new WriteResult[count];
@@ -100,7 +128,7 @@ final class WriteReplies {
             services.counters().count(result.hasFailure() ? WRITES_REFUSED : WRITES);
             results[position] = mayLackHint(result.getFailure()) ? withoutRepeatedHint(result) : result;
             countDown();
-            if (missing > 0 && tag != 0 && !result.hasFailure() && unanswered.contains(this)) {
+            if (missing > 0 && tag != 0 && !result.hasFailure() && !answered) {
                 reportSoon(position);
             }
         }
@@ -114,7 +142,9 @@ final class WriteReplies {
 
         private void answer() {
             unreported = null;
-            if (unanswered.remove(this)) {
+            if (!answered) {
+answered = true;
+unlink(this);
                 WriteReply.Builder reply = WriteReply.newBuilder();
                 for (WriteResult result : results) {
                     reply.addResults(requireNonNullElse(result, UNFINISHED));
