@@ -50,12 +50,13 @@ public final class StepBundle {
         for (Call call : calls) {
             size += CALL_BYTES + call.bytes();
         }
-        ByteBuffer out = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] bundle = new byte[size];
+        ByteBuffer out = ByteBuffer.wrap(bundle).order(ByteOrder.LITTLE_ENDIAN);
         for (Call call : calls) {
             out.putLong(call.range()).putLong(call.generation()).putInt(call.bytes());
-            out.position(ChangeRecords.copy(call.steps(), out.array(), out.position()));
+            out.position(ChangeRecords.copy(call.steps(), bundle, out.position()));
         }
-        return UnsafeByteOperations.unsafeWrap(out.array());
+        return UnsafeByteOperations.unsafeWrap(bundle);
     }
 
     /**
@@ -65,14 +66,15 @@ public final class StepBundle {
      */
     public static List<Call> calls(StepRequest request) {
         List<Call> calls = new ArrayList<>();
-        for (ByteBuffer in = open(request.getBundle()); in.hasRemaining(); ) {
+        Backing bundle = Backing.of(request.getBundle());
+for (ByteBuffer in = open(bundle); in.hasRemaining(); ) {
             int bytes = in.remaining() < CALL_BYTES ? 0 : in.getInt(in.position() + 2 * Long.BYTES);
             int from = in.position() + CALL_BYTES;
             if (bytes <= 0 || bytes > in.limit() - from) {
                 throw new IllegalArgumentException("a bundle of steps is cut short");
             }
             List<ChangeRecord> steps = new ArrayList<>(4);
-            ChangeRecords.read(in.array(), from, from + bytes, steps);
+            ChangeRecords.read(bundle.array(), from, from + bytes, steps);
             calls.add(new Read(in.getLong(), in.getLong(), steps, bytes));
             in.position(from + bytes);
         }
@@ -102,7 +104,7 @@ public final class StepBundle {
 
     public static List<Answer> answers(StepReply reply) {
         List<Answer> answers = new ArrayList<>();
-        for (ByteBuffer in = open(reply.getBundle()); in.hasRemaining(); ) {
+        for (ByteBuffer in = open(Backing.of(reply.getBundle())); in.hasRemaining(); ) {
             long call = in.getLong();
             long floor = in.getLong();
             int restMicros = in.getInt();
@@ -137,8 +139,7 @@ public final class StepBundle {
         return messages.isEmpty() ? List.of(message) : messages;
     }
 
-    private static ByteBuffer open(ByteString bundle) {
-        Backing bytes = Backing.of(bundle);
+    private static ByteBuffer open(Backing bytes) {
         return ByteBuffer.wrap(bytes.array(), bytes.from(), bytes.to() - bytes.from())
                 .order(ByteOrder.LITTLE_ENDIAN);
     }
