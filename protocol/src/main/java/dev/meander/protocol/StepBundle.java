@@ -67,7 +67,7 @@ public final class StepBundle {
     public static List<Call> calls(StepRequest request) {
         List<Call> calls = new ArrayList<>();
         Backing bundle = Backing.of(request.getBundle());
-for (ByteBuffer in = open(bundle); in.hasRemaining(); ) {
+        for (ByteBuffer in = open(bundle); in.hasRemaining(); ) {
             int bytes = in.remaining() < CALL_BYTES ? 0 : in.getInt(in.position() + 2 * Long.BYTES);
             int from = in.position() + CALL_BYTES;
             if (bytes <= 0 || bytes > in.limit() - from) {

@@ -1,6 +1,5 @@
 package dev.meander.server.ground;
 
-import dev.meander.wire.DiskProgress;
 import com.google.common.collect.Lists;
 import dev.meander.protocol.Link;
 import dev.meander.protocol.StepAnswer;
@@ -8,6 +7,7 @@ import dev.meander.protocol.StepBundle;
 import dev.meander.server.base.Caller;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Replica;
+import dev.meander.wire.DiskProgress;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Message;
 import dev.meander.wire.StepReply;

@@ -2,8 +2,6 @@ package dev.meander.server.home.link;
 
 import static dev.meander.server.base.Counters.Event.WRITES_GROUND_BEHIND;
 
-import com.google.common.collect.FluentIterable;
-import com.google.common.collect.Lists;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
@@ -36,10 +34,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -310,10 +306,10 @@ public final class GroundCaller {
 
     void flushSoon(GroundLink link) {
         if (!link.due) {
-link.due = true;
-dueLinks.add(link);
-flushSoon();
-}
+            link.due = true;
+            dueLinks.add(link);
+            flushSoon();
+        }
     }
 
     /** The link to a server of this range. Null for this server, which needs none. */
@@ -349,8 +345,8 @@ flushSoon();
             int stepBytes,
             Consumer<Message> onReply) {
         List<DiskProgress> disks = new ArrayList<>();
-addDisksOfHomes(steps, disks);
-request.addAllDisks(disks);
+        addDisksOfHomes(steps, disks);
+        request.addAllDisks(disks);
         if (link == null) {
             receive(
                     request.build(),
@@ -513,7 +509,7 @@ request.addAllDisks(disks);
 
     private void flush() {
         List<GroundTarget> flushing = due;
-due = new ArrayList<>();
+        due = new ArrayList<>();
         flushing.forEach(GroundTarget::flush);
         if (!ownCalls.isEmpty()) {
             List<DiskProgress> disks = disksOfHomes(ownCalls);
@@ -522,8 +518,8 @@ due = new ArrayList<>();
             ownCalls.clear();
         }
         List<GroundLink> used = dueLinks;
-dueLinks = new ArrayList<>();
-used.forEach(link -> link.due = false);
+        dueLinks = new ArrayList<>();
+        used.forEach(link -> link.due = false);
         used.forEach(GroundLink::flush);
         flushDue = false;
         if (!due.isEmpty() || !dueLinks.isEmpty()) {

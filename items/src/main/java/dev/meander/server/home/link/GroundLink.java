@@ -58,7 +58,6 @@ final class GroundLink implements Detour.Traveller {
     final long node;
     final Detour detour;
 
-    
     /** It is among those that its caller's next flush takes. */
     boolean due;
 

@@ -322,7 +322,7 @@ final class GroundTarget implements GroundLink.Waiter {
 
     private void sendWhatFits() {
         GroundLink straight = link(leader.node());
-if (calls.isEmpty() && straight != null && straight.isSilent()) {
+        if (calls.isEmpty() && straight != null && straight.isSilent()) {
             leader.missed(leader.nextVoter(hint), !probes.isEmpty());
             return;
         }

@@ -16,7 +16,6 @@ import dev.meander.wire.WritesSaved;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +111,9 @@ final class WriteReplies {
         private @Nullable BitSet unreported;
         private @Nullable Set<RangeHint> hinted;
         private int missing;
-private boolean answered;
-private @Nullable Outcomes older;
-private @Nullable Outcomes newer;
+        private boolean answered;
+        private @Nullable Outcomes older;
+        private @Nullable Outcomes newer;
 
         private Outcomes(int count, long tag, Caller caller, Runnable ended) {
             this.results = new WriteResult[count];
@@ -143,8 +142,8 @@ private @Nullable Outcomes newer;
         private void answer() {
             unreported = null;
             if (!answered) {
-answered = true;
-unlink(this);
+                answered = true;
+                unlink(this);
                 WriteReply.Builder reply = WriteReply.newBuilder();
                 for (WriteResult result : results) {
                     reply.addResults(requireNonNullElse(result, UNFINISHED));

@@ -163,8 +163,10 @@ public final class WriteService {
     private static Set<String> grantedLayers(WriteRequest request, Caller caller) {
         Set<String> own = caller.link().principal().layers();
         return own != null
-                ? own : request.getGrantLayersCount() == 0 ? Set.of()
-                : ImmutableSet.copyOf(Iterables.limit(request.getGrantLayersList(), RequestLimits.MAX_LAYERS));
+                ? own
+                : request.getGrantLayersCount() == 0
+                        ? Set.of()
+                        : ImmutableSet.copyOf(Iterables.limit(request.getGrantLayersList(), RequestLimits.MAX_LAYERS));
     }
 
     private static WriteResult fromOtherFounding(Replica home) {
