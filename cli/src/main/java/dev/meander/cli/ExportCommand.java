@@ -6,6 +6,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Pages;
 import dev.meander.transfer.Format;
+import dev.meander.transfer.ItemWriter.Width;
 import dev.meander.transfer.PageWriter;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,13 +110,7 @@ final class ExportCommand extends ClientCommand {
         client.async().setScratchFolder(SCRATCH);
         // A table's header depends on all its items, which takes a reading of its own unless they are few.
         List<Item> few = table && !layers.isEmpty() ? readIfFew(client) : null;
-        PageWriter writer = new PageWriter(
-                chosen,
-                packed,
-                !table
-                        || (few == null
-                                ? client.anyHasFields(layers)
-                                : few.stream().anyMatch(Item::hasFieldsOrExpires)));
+        PageWriter writer = new PageWriter(chosen, packed, table ? widthFor(client, few) : Width.SHAPES);
         Consumer<List<Item>> onPage = page -> {
             writer.accept(page);
             written.addAndGet(page.size());
@@ -130,6 +126,13 @@ final class ExportCommand extends ClientCommand {
         }
     }
 
+    private Width widthFor(MeanderClient client, @Nullable List<Item> all) {
+        if (all != null) {
+            return all.stream().map(Width::of).max(Comparator.naturalOrder()).orElse(Width.PLAIN);
+        }
+        return !client.anyHasFields(layers) ? Width.PLAIN : client.anyIsShape(layers) ? Width.SHAPES : Width.FIELDS;
+    }
+
     private @Nullable List<Item> readIfFew(MeanderClient client) {
         List<Item> items = new ArrayList<>();
         try (Pages<List<Item>> pages = client.async().export(layers)) {
@@ -140,7 +143,7 @@ final class ExportCommand extends ClientCommand {
                 }
                 items.addAll(page.get());
                 bytes += page.get().stream()
-                        .mapToLong(item -> ITEM_BYTES * (1 + item.fields().size()) + item.value().length)
+                        .mapToLong(item -> ITEM_BYTES * (1 + item.fields().size()) + item.contentBytes())
                         .sum();
             }
             return null;

@@ -209,7 +209,7 @@ final class ImportCommand extends ClientCommand implements Report {
 
     private void check(InputStream in) throws IOException {
         AtomicLong valid = new AtomicLong();
-        ItemWriter printer = ItemWriter.of(Format.JSONL, terminal().out(), true);
+        ItemWriter printer = ItemWriter.of(Format.JSONL, terminal().out(), ItemWriter.Width.SHAPES);
         Consumer<Row> sink = row -> {
             valid.incrementAndGet();
             if (print) {

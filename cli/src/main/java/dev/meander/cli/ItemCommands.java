@@ -12,8 +12,10 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Bytes;
+import dev.meander.gateway.json.GeoJson;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
+import dev.meander.geo.Geometry;
 import dev.meander.protocol.FieldValues;
 import dev.meander.protocol.ItemName;
 import java.io.IOException;
@@ -127,6 +129,42 @@ final class ItemCommands {
         @Option(names = "--ttl", paramLabel = "SECONDS", description = "Delete the item so much later.")
         private @Nullable Double ttlSeconds;
 
+        @Option(
+                names = "--geometry",
+                paramLabel = "FILE",
+                description =
+                        "Make it a shape, with this GeoJSON Polygon or MultiPolygon; - for input. LAT and LON then default to a point inside.")
+        private @Nullable Path geometryFile;
+
+        @Option(
+                names = "--inside",
+                paramLabel = "LAYER",
+                description = "Only if the position is in some shape of this layer; may be repeated.")
+        private List<String> inside = new ArrayList<>();
+
+        @Option(names = "--outside", paramLabel = "LAYER", description = "Likewise, only if it is in none.")
+        private List<String> outside = new ArrayList<>();
+
+        /** Adds the position and the geometry that were given. */
+        final Write placed(Write bare, @Nullable Double lat, @Nullable Double lon) throws IOException {
+            checkArgument((lat == null) == (lon == null), "give LAT and LON together");
+            Write write = bare;
+            if (geometryFile != null) {
+                Geometry geometry = GeoJson.read(
+                                geometryFile.toString().equals("-")
+                                        ? terminal().in().readAllBytes()
+                                        : Files.readAllBytes(geometryFile))
+                        .toGeometry();
+                write = write.geometry(geometry)
+                        .at(geometry.inside().lat(), geometry.inside().lon());
+            }
+            return lat == null || lon == null ? write : write.at(lat, lon);
+        }
+
+        final boolean hasGeometry() {
+            return geometryFile != null;
+        }
+
         /** Adds the value, fields and time to live that were given, and sends the write. */
         final int save(Write bare, @Nullable String text, List<String> removed) throws IOException {
             byte[] value = value(text);
@@ -136,6 +174,12 @@ final class ItemCommands {
                 checkArgument(fields.put(name, null) == null, "the field %s is both set and removed", name);
             }
             Write write = (value == null ? bare : bare.value(value)).fields(fields);
+            for (String zones : inside) {
+                write = write.inside(zones);
+            }
+            for (String zones : outside) {
+                write = write.outside(zones);
+            }
             Outcome outcome = send(ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds));
             if (json) {
                 terminal().print(Json.saved(outcome));
@@ -184,11 +228,11 @@ final class ItemCommands {
 
     @Command(name = "put", description = "Insert an item, or replace all of it.")
     static final class Put extends Save {
-        @Parameters(index = "1", paramLabel = "LAT")
-        private double lat;
+        @Parameters(index = "1", arity = "0..1", paramLabel = "LAT")
+        private @Nullable Double lat;
 
-        @Parameters(index = "2", paramLabel = "LON")
-        private double lon;
+        @Parameters(index = "2", arity = "0..1", paramLabel = "LON")
+        private @Nullable Double lon;
 
         @Parameters(index = "3", arity = "0..1", paramLabel = "VALUE", description = "Text. Default: empty.")
         private @Nullable String text;
@@ -204,7 +248,8 @@ final class ItemCommands {
             if ((ifAbsent ? 1 : 0) + (ifPresent ? 1 : 0) + (ifVersion == null ? 0 : 1) > 1) {
                 throw new IllegalArgumentException("give only one of --if-absent, --if-present and --if-version");
             }
-            Write write = Write.put(layer, id, lat, lon, new byte[0]);
+            checkArgument(lat != null || hasGeometry(), "give LAT and LON, or --geometry");
+            Write write = placed(Write.put(layer, id, 0, 0, new byte[0]), lat, lon);
             return save(ifAbsent ? write.ifAbsent() : ifPresent ? write.ifPresent() : write, text, List.of());
         }
     }
@@ -231,13 +276,14 @@ final class ItemCommands {
                 description = "With a position: insert the item if there is none, whatever --where says.")
         private boolean upsert;
 
+        @Option(names = "--remove-geometry", description = "Make a shape a plain item.")
+        private boolean noGeometry;
+
         @Override
         public Integer call() throws IOException {
-            if (lat != null && lon == null) {
-                throw new IllegalArgumentException("give LAT and LON together");
-            }
-            Write write = Write.patch(layer, id);
-            write = lat == null || lon == null ? write : write.at(lat, lon);
+            checkArgument(!(noGeometry && hasGeometry()), "give --geometry or --remove-geometry, not both");
+            Write write = placed(Write.patch(layer, id), lat, lon);
+            write = noGeometry ? write.geometry(null) : write;
             for (Map.Entry<String, String> amount : byName("--add", amounts).entrySet()) {
                 write = write.add(amount.getKey(), FieldValues.number(amount.getValue()));
             }
@@ -282,6 +328,9 @@ final class ItemCommands {
                 terminal()
                         .print(name() + " at " + item.lat() + ", " + item.lon() + ", version " + item.version()
                                 + describe(item.fields(), item.timeLeft(), ", "));
+                if (item.geometry() != null) {
+                    terminal().print(item.geometry().toWkt());
+                }
                 if (item.value().length > 0) {
                     terminal().print(describe(item.value()));
                 }

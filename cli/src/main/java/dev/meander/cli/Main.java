@@ -47,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SearchCommands.Near.class,
             SearchCommands.Box.class,
             SearchCommands.Within.class,
+            ContainingCommand.class,
             ChangesCommand.class,
             WatchCommands.OfArea.class,
             WatchCommands.OfFences.class,

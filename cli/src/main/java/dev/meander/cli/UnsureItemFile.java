@@ -11,8 +11,8 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.collect.Sets;
 import dev.meander.client.Item;
 import dev.meander.files.Durable;
-import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
 import dev.meander.server.recovery.coordinator.RecoveryException;
 import dev.meander.server.recovery.coordinator.UnsureFile;
 import dev.meander.transfer.Format;
@@ -152,7 +152,7 @@ final class UnsureItemFile implements UnsureFile {
     /** As an export does, but each object also has its row's version. */
     private static void write(List<Change> rows, long clusterMillis, OutputStream out) throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
-        ItemWriter writer = ItemWriter.of(Format.JSONL, line, true);
+        ItemWriter writer = ItemWriter.of(Format.JSONL, line, ItemWriter.Width.SHAPES);
         for (Change row : rows) {
             line.reset();
             writer.write(itemOf(row, clusterMillis));
@@ -164,15 +164,8 @@ final class UnsureItemFile implements UnsureFile {
 
     private static Item itemOf(Change row, long clusterMillis) {
         ItemName name = ItemName.of(row.getName());
-        byte[] attributes = row.getAttributes().toByteArray();
-        return new Item(
-                name.layer(),
-                name.id(),
-                row.getLat(),
-                row.getLon(),
-                row.getValue().toByteArray(),
-                row.getVersion(),
-                Attributes.fields(attributes, 0, attributes.length),
-                Attributes.timeLeft(attributes, 0, attributes.length, clusterMillis));
+        byte[] stored =
+                Rows.of(name, row.getLat(), row.getLon(), row.getVersion(), row.getValue(), row.getAttributes());
+        return Item.ofStored(name, stored, clusterMillis);
     }
 }

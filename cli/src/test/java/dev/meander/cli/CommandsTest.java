@@ -63,6 +63,21 @@ class CommandsTest {
     }
 
     @Test
+    void shapesArePutLookedUpExportedAndRequired() throws IOException {
+        Path outline = Files.writeString(
+                dir.resolve("outline"), "{\"type\":\"Polygon\",\"coordinates\":[[[2,48],[3,48],[3,49],[2,48]]]}");
+        in("zones", "put", "z", "--geometry", outline, "-f", "n=1").ok();
+        assertThat(in("zones", "containing", 48.1, 2.9).ok().out()).isEqualTo("zones\tz\t\t{\"n\":1}\n");
+        in("parked", "put", "b", 48.1, 2.9, "--outside", "zones").exits(Exit.CONFLICT, "such as z");
+
+        Path table = dir.resolve("shapes.csv");
+        meander("export", table, "--cluster", cluster.dir()).ok();
+        assertThat(Files.readString(table)).contains("ttl_s,geometry\n", "POLYGON ((2.0 48.0,");
+        in("zones", "patch", "z", "--remove-geometry").ok();
+        in("parked", "put", "b", 48.1, 2.9, "--outside", "zones").ok();
+    }
+
+    @Test
     void aDropOnATerminalSaysHowManyItemsAndDeletesOnlyAfterAYes() {
         in("asked", "put", "a", 1, 2).ok();
         in("asked", "put", "b", 1, 2).ok();

@@ -84,6 +84,19 @@ class GrantsTest {
     }
 
     @Test
+    void aConditionOnShapesTakesTheRightToReadTheirLayer() throws Exception {
+        grant("scooters", "read,write");
+        as("scooters", "put", "s", 1, 2, "--layer=scooters", "--outside=secret").exits(Exit.UNAUTHORIZED, "secret");
+        as("scooters", "containing", 1, 2, "--layer=secret").exits(Exit.UNAUTHORIZED, "secret");
+        as("scooters", "put", "s", 1, 2, "--layer=scooters", "--outside=scooters")
+                .ok();
+        assertThat(http("scooters", "PUT /v1/layers/scooters/items/s?outside=secret {\"lat\":1,\"lon\":2}"))
+                .startsWith("403");
+        assertThat(http("scooters", "GET /v1/containing?lat=1&lon=2")).startsWith("403");
+        as("write", "drop", "scooters").ok();
+    }
+
+    @Test
     void commandLine() throws IOException {
         grant("vans", "read,write");
         as("admin", "credentials", "grant", "sweeper", "--layers=vans", "--allow=drop")

@@ -28,10 +28,12 @@ import dev.meander.client.internal.read.MultiGet;
 import dev.meander.client.internal.read.RestoreStart;
 import dev.meander.client.internal.read.SearchSpec;
 import dev.meander.client.internal.read.Searches;
+import dev.meander.client.internal.read.ShapeSearch;
 import dev.meander.client.internal.read.TotalCount;
 import dev.meander.client.internal.write.Layout;
 import dev.meander.client.internal.write.SingleWrite;
 import dev.meander.client.internal.write.WriteSpec;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Span;
 import dev.meander.geo.Tile;
 import dev.meander.protocol.AccessGrants;
@@ -42,6 +44,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
+import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.StageTimes;
 import dev.meander.wire.ClusterStatus;
@@ -64,6 +67,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +263,30 @@ public final class AsyncClient implements AutoCloseable {
         }
     }
 
+    /**
+     * The shapes that contain a {@link Search#point}, edges included, of its layers and meeting its conditions. It asks only the range
+     * of that point. A shape that is being changed counts with its old outline or its new one.
+     */
+    public CompletableFuture<Shapes> containing(Search point) {
+        return containing(point, false);
+    }
+
+    /** Likewise, with each one's {@link Item#geometry}. That takes a get of each. */
+    public CompletableFuture<Shapes> containingWithGeometry(Search point) {
+        return containing(point, true);
+    }
+
+    private CompletableFuture<Shapes> containing(Search point, boolean withGeometry) {
+        return checked(() -> {
+            SearchSpec spec = point.spec;
+            if (!(spec.area instanceof Circle circle) || circle.radiusMeters() != 0 || spec.limit > 0) {
+                throw new MeanderException(
+                        ErrorCode.INVALID, "a lookup of shapes takes a point, without a radius or a limit");
+            }
+            return call((scope, done) -> new ShapeSearch(scope, spec, withGeometry, done).start());
+        });
+    }
+
     public CompletableFuture<Long> count(Search search) {
         return checked(() -> {
             SearchSpec spec = search.specWithCursor();
@@ -293,19 +321,34 @@ public final class AsyncClient implements AutoCloseable {
     /** Whether any item of these layers (none means all) has fields or expires. If none does, the servers read all the ground. */
     public CompletableFuture<Boolean> anyHasFields(Collection<String> layers) {
         CompletableFuture<Boolean> found = new CompletableFuture<>();
-        seekFields(export(layers, 0, 1, Filter.ANY_ATTRIBUTE), found);
+        seek(export(layers, 0, 1, Filter.ANY_ATTRIBUTE), Item::hasFieldsOrExpires, found);
         return found;
     }
 
-    private static void seekFields(Pages<List<Item>> pages, CompletableFuture<Boolean> found) {
+    /** Whether any item of these layers (none means all) has a geometry. */
+    public CompletableFuture<Boolean> anyIsShape(Collection<String> layers) {
+        return this.<Integer>call((scope, done) ->
+                        AwaitMap.forVersion(scope, () -> done.accept(scope.cluster.feed.clusterVersion())))
+                .thenCompose(version -> {
+                    CompletableFuture<Boolean> found = new CompletableFuture<>();
+                    if (version < Protocol.SINCE_0_7) {
+                        found.complete(false);
+                    } else {
+                        seek(export(layers, 0, 1, Filter.ANY_OUTLINE), item -> item.geometry() != null, found);
+                    }
+                    return found;
+                });
+    }
+
+    private static void seek(Pages<List<Item>> pages, Predicate<Item> wanted, CompletableFuture<Boolean> found) {
         CompletableFuture<?> unused = pages.next().whenComplete((page, error) -> {
             if (error != null) {
                 found.completeExceptionally(error);
-            } else if (page.isEmpty() || page.get().stream().anyMatch(Item::hasFieldsOrExpires)) {
+            } else if (page.isEmpty() || page.get().stream().anyMatch(wanted)) {
                 pages.close();
                 found.complete(page.isPresent());
             } else {
-                seekFields(pages, found);
+                seek(pages, wanted, found);
             }
         });
     }

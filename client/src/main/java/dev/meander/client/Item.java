@@ -3,6 +3,11 @@ package dev.meander.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.meander.client.internal.rows.ArraySpace;
+import dev.meander.geo.Geometry;
+import dev.meander.protocol.Attributes;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
+import dev.meander.protocol.Rows;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields each a {@link Double}, {@link Boolean} or {@link String}, in the order of their names
  * @param timeLeft until it expires, as of when it was read and at least a millisecond; null if it never does
+ * @param geometry null unless it is a shape. Searches, and gets without the value, leave it out.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Item(
@@ -24,7 +30,8 @@ public record Item(
         byte[] value,
         long version,
         Map<String, Object> fields,
-        @Nullable Duration timeLeft) {
+        @Nullable Duration timeLeft,
+        @Nullable Geometry geometry) {
     public static final String DEFAULT_LAYER = "default";
 
     /** The record, and the objects around its names, value and time left. */
@@ -39,13 +46,51 @@ public record Item(
         fields = Objects.requireNonNullElse(fields, Map.of());
     }
 
+    public Item(
+            String layer,
+            String id,
+            double lat,
+            double lon,
+            byte[] value,
+            long version,
+            Map<String, Object> fields,
+            @Nullable Duration timeLeft) {
+        this(layer, id, lat, lon, value, version, fields, timeLeft, null);
+    }
+
     public Item(String layer, String id, double lat, double lon, byte[] value, long version) {
         this(layer, id, lat, lon, value, version, Map.of(), null);
+    }
+
+    /** For Meander's own modules: the item of a row as it is stored, at this time by the cluster's clock. */
+    public static Item ofStored(ItemName name, byte[] row, long nowMillis) {
+        int attributes = Rows.attributesAt(row);
+        return new Item(
+                name.layer(),
+                name.id(),
+                Rows.lat(row, 0),
+                Rows.lon(row, 0),
+                Outlines.value(row),
+                Rows.version(row, 0),
+                Attributes.fields(row, attributes, row.length),
+                Attributes.timeLeft(row, attributes, row.length, nowMillis),
+                Outlines.geometry(row));
+    }
+
+    /** The size of its value and its geometry. */
+    public int contentBytes() {
+        return value.length + (geometry == null ? 0 : geometry.encoded().length);
+    }
+
+    /** The same item as a plain point. */
+    public Item withoutGeometry() {
+        return geometry == null ? this : new Item(layer, id, lat, lon, value, version, fields, timeLeft);
     }
 
     /** About how many bytes of the heap it takes. */
     public long memory() {
         long bytes = OBJECT_BYTES + 2L * (layer.length() + id.length()) + ArraySpace.of(value.length);
+        bytes += geometry == null ? 0 : ArraySpace.of(geometry.encoded().length);
         for (Map.Entry<String, Object> field : fields.entrySet()) {
             bytes += FIELD_BYTES + field.getKey().length();
             bytes += field.getValue() instanceof String text ? text.length() : 0;
@@ -67,6 +112,7 @@ public record Item(
                 && Double.compare(lat, item.lat) == 0
                 && Double.compare(lon, item.lon) == 0
                 && Arrays.equals(value, item.value)
+                && Objects.equals(geometry, item.geometry)
                 && fields.equals(item.fields);
     }
 
@@ -81,7 +127,8 @@ public record Item(
                 + (fields.isEmpty() ? "" : " " + fields);
     }
 
+    /** A geometry counts too. */
     public boolean hasFieldsOrExpires() {
-        return !fields.isEmpty() || timeLeft != null;
+        return !fields.isEmpty() || timeLeft != null || geometry != null;
     }
 }

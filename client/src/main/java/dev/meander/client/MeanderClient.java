@@ -161,6 +161,19 @@ public final class MeanderClient implements AutoCloseable {
         return await(() -> async.anyHasFields(layers));
     }
 
+    public boolean anyIsShape(Collection<String> layers) {
+        return await(() -> async.anyIsShape(layers));
+    }
+
+    /** See {@link AsyncClient#containing}. */
+    public Shapes containing(Search point) {
+        return await(() -> async.containing(point));
+    }
+
+    public Shapes containingWithGeometry(Search point) {
+        return await(() -> async.containingWithGeometry(point));
+    }
+
     public SortedMap<String, Long> layers() {
         return await(async::layers);
     }

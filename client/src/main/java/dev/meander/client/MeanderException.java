@@ -1,6 +1,7 @@
 package dev.meander.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class MeanderException extends RuntimeException {
     private boolean replayed;
     private Duration retryAfter = Duration.ZERO;
     private transient @Nullable Item item;
+    private transient @Nullable List<String> zones;
 
     public MeanderException(ErrorCode code, String message) {
         super(message);
@@ -29,6 +31,23 @@ public final class MeanderException extends RuntimeException {
         MeanderException error = new MeanderException(ErrorCode.OVERLOADED, message, false);
         error.retryAfter = retryAfter;
         return error;
+    }
+
+    /** For the client itself: the conflict of a write that these shapes are in the way of, or none contains. */
+    public static MeanderException inZones(String message, List<String> zones) {
+        MeanderException error = new MeanderException(ErrorCode.CONFLICT, message, false);
+        error.zones = List.copyOf(zones);
+        return error;
+    }
+
+    /** Whether it is the conflict of a write's {@link Write#inside} or {@link Write#outside}. False when it is replayed. */
+    public boolean isAboutZones() {
+        return zones != null;
+    }
+
+    /** For a conflict of {@link Write#outside}: the ids of the first 100 shapes that are in the way. Empty otherwise, and when it is replayed. */
+    public List<String> zones() {
+        return zones == null ? List.of() : zones;
     }
 
     /** How long a grant that is over its limit must wait. Zero for any other failure. */
@@ -62,6 +81,7 @@ public final class MeanderException extends RuntimeException {
         MeanderException copy = new MeanderException(code, String.valueOf(getMessage()));
         copy.replayed = replayed;
         copy.retryAfter = retryAfter;
+        copy.zones = zones;
         copy.item = found.orElse(null);
         return copy;
     }

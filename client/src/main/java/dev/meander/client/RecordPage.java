@@ -1,6 +1,5 @@
 package dev.meander.client;
 
-import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.protocol.HistoryRecord;
 import java.util.List;
 
@@ -17,6 +16,6 @@ public record RecordPage(
         List<HistoryRecord> records, String cursor, long cluster, long time, long newest, long clusterMillis) {
     /** The item of a put, with the time that it had left at this cluster time. */
     public static Item item(HistoryRecord put, long clusterMillis) {
-        return StoredRows.item(put.name(), put.row(), clusterMillis);
+        return Item.ofStored(put.name(), put.row(), clusterMillis);
     }
 }

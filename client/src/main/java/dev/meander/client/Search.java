@@ -35,6 +35,11 @@ public final class Search {
         return new Search(SearchSpec.everything(circle, circle), null);
     }
 
+    /** The circle of no radius, which {@link AsyncClient#containing} takes. */
+    public static Search point(double lat, double lon) {
+        return circle(lat, lon, 0);
+    }
+
     /** Everything in the box, edges included. West above east crosses the antimeridian. Distances are from its middle. */
     public static Search box(double south, double west, double north, double east) {
         return of(Checks.valid(() -> new Box(south, west, north, east)));
@@ -59,12 +64,7 @@ public final class Search {
 
     /** Everything in any of these, each as in {@link #polygon}. They may have 32,000 vertices in all. */
     public static Search polygons(List<List<List<Position>>> parts) {
-        int vertices = Checks.valid(() -> Polygon.vertices(parts));
-        if (vertices > Polygon.MAX_VERTICES) {
-            throw new MeanderException(
-                    ErrorCode.TOO_LARGE,
-                    "the polygon has " + vertices + " vertices, over the limit of " + Polygon.MAX_VERTICES);
-        }
+        Geometries.checkSize(parts);
         Polygon polygon = Checks.valid(() -> new Polygon(parts));
         return shape(polygon, polygon.centre());
     }

@@ -3,22 +3,31 @@ package dev.meander.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.client.internal.write.WriteSpec.Condition;
 import dev.meander.client.internal.write.WriteSpec.Extras;
+import dev.meander.client.internal.write.WriteSpec.Zones;
+import dev.meander.geo.Geometry;
+import dev.meander.geo.Position;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.NameSlices;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Patch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +46,12 @@ public final class Write {
         Checks.position(lat, lon);
         Checks.size("value", value.length, ItemName.MAX_VALUE_BYTES);
         return new Write(new WriteSpec(name, false, lat, lon, value, Condition.NONE, 0, Extras.NONE));
+    }
+
+    /** Inserts a shape, or replaces all of an item with one. Its position is a point inside, unless {@link #at} gives another. */
+    public static Write put(String layer, String id, Geometry geometry, byte[] value) {
+        Position inside = Checks.valid(geometry::inside);
+        return put(layer, id, inside.lat(), inside.lon(), value).geometry(geometry);
     }
 
     /**
@@ -78,15 +93,47 @@ public final class Write {
     public Write value(byte[] value) {
         checkNotDelete("value");
         Checks.size("value", value.length, ItemName.MAX_VALUE_BYTES);
-        return new Write(new WriteSpec(
-                spec.name,
-                false,
-                spec.lat,
-                spec.lon,
-                value,
-                spec.condition,
-                spec.version,
-                patched(patch -> patch.setKeepValue(false))));
+        byte[] outline = Arrays.copyOfRange(spec.value, ownValueBytes(), spec.value.length);
+        return withValue(
+                outline.length == 0 ? value : Bytes.concat(value, outline),
+                patched(patch -> patch.setKeepValue(false)));
+    }
+
+    /**
+     * Makes the item a shape with this outline, which {@link AsyncClient#containing} finds. Its position stays as the write gives it. In a
+     * patch, null makes a shape a plain item.
+     */
+    public Write geometry(@Nullable Geometry geometry) {
+        checkNotDelete("geometry");
+        byte[] outline = geometry == null ? WriteSpec.NO_VALUE : geometry.encoded();
+        ByteString before = spec.extras.attributes();
+        ByteString mark =
+                geometry == null && spec.extras.patch() == null ? ByteString.EMPTY : Outlines.mark(outline.length);
+        return withValue(
+                Bytes.concat(Arrays.copyOf(spec.value, ownValueBytes()), outline),
+                spec.extras.withAttributes(
+                        mark.concat(before.substring(Outlines.markOf(before).size()))));
+    }
+
+    /**
+     * Fails with {@code CONFLICT} unless the item's new position is in some shape of this layer. It sees every shape that was acknowledged
+     * before the write began.
+     */
+    public Write inside(String layer) {
+        Zones zones = spec.extras.zones();
+        return withZones(new Zones(plus(zones.inside(), layer), zones.outside()));
+    }
+
+    /** Likewise, unless it is in none. {@link MeanderException#zones} names those that it is in. */
+    public Write outside(String layer) {
+        Zones zones = spec.extras.zones();
+        return withZones(new Zones(zones.inside(), plus(zones.outside(), layer)));
+    }
+
+    /** The layers that {@link #inside} and {@link #outside} name. */
+    public List<String> zoneLayers() {
+        Zones zones = spec.extras.zones();
+        return zones.isEmpty() ? List.of() : ImmutableList.copyOf(Iterables.concat(zones.inside(), zones.outside()));
     }
 
     /**
@@ -95,7 +142,8 @@ public final class Write {
     public Write fields(Map<String, ? extends @Nullable Object> fields) {
         checkNotDelete("fields");
         byte[] attributes = Checks.valid(() -> Attributes.of(fields, spec.extras.patch() != null));
-        return withChecked(spec.extras.withAttributes(UnsafeByteOperations.unsafeWrap(attributes)));
+        return withChecked(spec.extras.withAttributes(
+                Outlines.markOf(spec.extras.attributes()).concat(UnsafeByteOperations.unsafeWrap(attributes))));
     }
 
     /**
@@ -219,11 +267,14 @@ public final class Write {
         return spec.extras.where().memory();
     }
 
-    /** Whether it has a condition on fields, or is answered with them. */
+    /** Whether it has a condition on fields or on the stored position, or is answered with fields. */
     public boolean readsFields() {
         Patch patch = spec.extras.patch();
         return !spec.extras.where().isEmpty()
-                || (patch != null && !patch.getAdd().isEmpty());
+                || (patch != null
+                        && (!patch.getAdd().isEmpty()
+                                || (patch.getKeepPosition()
+                                        && !spec.extras.zones().isEmpty())));
     }
 
     public String layer() {
@@ -246,6 +297,31 @@ public final class Write {
 
     private Write where(Filter where) {
         return with(spec.extras.withWhere(where));
+    }
+
+    /** The stored value ends in any outline. */
+    private int ownValueBytes() {
+        return spec.value.length - Outlines.length(spec.extras.attributes());
+    }
+
+    private Write withValue(byte[] stored, Extras other) {
+        return new Write(
+                new WriteSpec(spec.name, false, spec.lat, spec.lon, stored, spec.condition, spec.version, other));
+    }
+
+    private static List<String> plus(List<String> layers, String layer) {
+        Checks.layer(layer);
+        return ImmutableSet.<String>builder().addAll(layers).add(layer).build().asList();
+    }
+
+    private Write withZones(Zones zones) {
+        checkNotDelete("inside or outside");
+        if (zones.inside().size() + zones.outside().size() > RequestLimits.MAX_ZONE_LAYERS) {
+            throw new MeanderException(
+                    ErrorCode.TOO_LARGE,
+                    "inside and outside can name at most " + RequestLimits.MAX_ZONE_LAYERS + " layers together");
+        }
+        return with(spec.extras.withZones(zones));
     }
 
     private Write withChecked(Extras other) {

@@ -101,7 +101,7 @@ public final class Cells {
         return high & -Long.highestOneBit(low ^ high);
     }
 
-    private static Position position(S2Point point) {
+    static Position position(S2Point point) {
         S2LatLng position = new S2LatLng(point);
         return new Position(position.latDegrees(), position.lngDegrees());
     }

@@ -11,12 +11,15 @@ import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Point;
 import com.google.common.geometry.S2Polygon;
 import com.google.common.geometry.S2Region;
+import com.google.common.geometry.S2RegionCoverer;
 import com.google.common.geometry.S2ShapeIndex;
 import com.google.common.primitives.Ints;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +41,21 @@ public final class Polygon implements Area {
     private static final int MAX_CROWDING = 2000;
 
     /** A micrometre. Few positions lie exactly on an edge once they are rounded, so those this near count as on it. */
-    private static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;
+    static final double EDGE_RADIANS = 1e-6 / Geo.EARTH_RADIUS_METERS;
 
     /** More than that, and than the rounding of a bound. */
     private static final double BOUND_SLACK_DEGREES = 1e-6;
 
     /** A cell's bounding cap is loose, so cells are split this many times before they count as met. */
     private static final int REFINEMENTS = 4;
+
+    /** About 6 km. */
+    private static final double SMALL_RADIANS = 1e-3;
+
+    private static final S2RegionCoverer FEW_CELLS =
+            S2RegionCoverer.builder().setMaxCells(4).build();
+    private static final S2RegionCoverer MANY_CELLS =
+            S2RegionCoverer.builder().setMaxCells(64).build();
 
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
@@ -55,6 +66,7 @@ public final class Polygon implements Area {
     }
 
     private final S2ShapeIndex index = new S2ShapeIndex();
+    private final List<S2Polygon> shapes = new ArrayList<>();
     private final EdgeTree edges;
     private final byte[] encoded;
     private final int vertices;
@@ -98,6 +110,7 @@ public final class Polygon implements Area {
         S2Point sum = S2Point.ORIGIN;
         for (int i = 0; i < parts.size(); i++) {
             S2Polygon part = Rings.polygon(parts.get(i), parts.size() == 1 ? "the polygon" : "polygon " + (i + 1));
+            shapes.add(part);
             index.add(part.shape());
             all = all.union(part.getRectBound());
             sum = S2Point.add(sum, part.getCentroid());
@@ -139,19 +152,64 @@ public final class Polygon implements Area {
         if (encoded.length > mostBytes(MAX_VERTICES)) {
             throw new IllegalArgumentException("a polygon has at most " + MAX_VERTICES + " vertices");
         }
-        ByteBuffer bytes = ByteBuffer.wrap(encoded);
-        List<List<List<Position>>> parts;
+        List<List<List<Position>>> parts = decodeParts(ByteBuffer.wrap(encoded));
+        if (addedVertices(parts) > 0) {
+            throw new IllegalArgumentException(MISREAD_BY_OLD_CLIENTS);
+        }
+        return new Polygon(parts);
+    }
+
+    static List<List<List<Position>>> decodeParts(ByteBuffer bytes) {
         try {
-            parts = list(
+            return list(
                     bytes,
                     () -> list(bytes, () -> list(bytes, () -> new Position(bytes.getDouble(), bytes.getDouble()))));
         } catch (BufferUnderflowException e) {
             throw new IllegalArgumentException("malformed polygon", e);
         }
-        if (addedVertices(parts) > 0) {
-            throw new IllegalArgumentException(MISREAD_BY_OLD_CLIENTS);
+    }
+
+    List<S2Polygon> parts() {
+        return shapes;
+    }
+
+    /** The ids of a few cells, in order, that hold all of it. A large polygon gets more, since they may hold many ranges. */
+    long[] cover() {
+        Region region = new Region();
+        S2RegionCoverer coverer = region.getCapBound().angle().radians() < SMALL_RADIANS ? FEW_CELLS : MANY_CELLS;
+        return coverer.getCovering(region).cellIds().stream()
+                .mapToLong(S2CellId::id)
+                .toArray();
+    }
+
+    /** The centroid if that is inside, and otherwise a position beside the longest edge of the largest part. */
+    Position inside() {
+        if (contains(centre.lat(), centre.lon())) {
+            return centre;
         }
-        return new Polygon(parts);
+        S2Polygon largest = Collections.max(shapes, Comparator.comparingDouble(S2Polygon::getArea));
+        S2Point start = S2Point.ORIGIN;
+        S2Point end = S2Point.ORIGIN;
+        for (List<S2Point> ring : Rings.outlines(largest)) {
+            for (int i = 0; i < ring.size(); i++) {
+                S2Point next = ring.get((i + 1) % ring.size());
+                if (ring.get(i).getDistance2(next) > start.getDistance2(end)) {
+                    start = ring.get(i);
+                    end = next;
+                }
+            }
+        }
+        S2Point middle = S2Point.normalize(S2Point.add(start, end));
+        S2Point aside = S2Point.normalize(S2Point.crossProd(middle, S2Point.sub(end, start)));
+        for (double away = Math.sqrt(largest.getArea()) / 2; away > EDGE_RADIANS; away /= 2) {
+            for (double side : new double[] {away, -away}) {
+                S2Point point = S2Point.normalize(S2Point.add(middle, S2Point.mul(aside, side)));
+                if (relate(point, away / 2) == Relation.INSIDE) {
+                    return Cells.position(point);
+                }
+            }
+        }
+        return Cells.position(middle);
     }
 
     /** See {@link Rings#isLargeAndUncut}. */
@@ -254,7 +312,7 @@ public final class Polygon implements Area {
     }
 
     /** Takes in rounding, and the positions that count as on an edge. */
-    private static double widened(double radians) {
+    static double widened(double radians) {
         return radians * (1 + 1e-9) + 2 * EDGE_RADIANS;
     }
 
@@ -280,8 +338,8 @@ public final class Polygon implements Area {
         return Integer.BYTES + vertices / 3 * (2 * Integer.BYTES + 4 * 2 * Double.BYTES) + 64;
     }
 
-    private byte[] encode(List<List<List<Position>>> parts) {
-        ByteBuffer bytes = ByteBuffer.allocate(mostBytes(vertices)).putInt(parts.size());
+    static byte[] encode(List<List<List<Position>>> parts) {
+        ByteBuffer bytes = ByteBuffer.allocate(mostBytes(vertices(parts))).putInt(parts.size());
         for (List<List<Position>> part : parts) {
             bytes.putInt(part.size());
             for (List<Position> ring : part) {

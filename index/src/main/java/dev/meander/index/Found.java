@@ -3,6 +3,7 @@ package dev.meander.index;
 import dev.meander.geo.SpanSet;
 import dev.meander.wire.Place;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link Search}. Its rows are still in their blocks, so they must be copied before any of those changes. */
@@ -40,6 +41,16 @@ public final class Found {
 
     public @Nullable Place readUpTo() {
         return readUpTo;
+    }
+
+    /** Whether it may have rows of any of these. */
+    public boolean hasAnyLayer(Set<String> layers) {
+        for (int i = 0; i < hits.size; i++) {
+            if (layers.contains(hits.layers[i].name)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** No less than {@link #copyTo} writes. */

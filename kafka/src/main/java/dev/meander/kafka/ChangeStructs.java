@@ -33,6 +33,7 @@ final class ChangeStructs {
             .field("large_integers", mapOf(Schema.INT64_SCHEMA))
             .field("texts", mapOf(Schema.STRING_SCHEMA))
             .field("booleans", mapOf(Schema.BOOLEAN_SCHEMA))
+            .field("geometry", Schema.OPTIONAL_STRING_SCHEMA)
             .build();
 
     private ChangeStructs() {}
@@ -56,6 +57,9 @@ final class ChangeStructs {
                         .put(
                                 "ttl_ms",
                                 item.timeLeft() == null ? null : item.timeLeft().toMillis())
+                        .put(
+                                "geometry",
+                                item.geometry() == null ? null : item.geometry().toGeoJson())
                         .put("numbers", fields(item, Double.class))
                         .put("large_integers", fields(item, Long.class))
                         .put("texts", fields(item, String.class))

@@ -91,6 +91,32 @@ class LiveMapTest {
     }
 
     @Test
+    void drawsTheShapesInViewAndThoseAroundIt(Rig rig) {
+        String outline = "{'geometry':{'type':'Polygon','coordinates':[[[%s,60],[%s,60],[-100,%s],[%1$s,60]]]}}";
+        rig.http
+                .send("PUT", Http.item("outlined", "small"), outline.formatted(-100.01, -99.99, 60.01))
+                .ok();
+        rig.http
+                .send(
+                        "PUT",
+                        Http.item("outlined", "vast"),
+                        outline.formatted(-101, -99, 70).replace(",60]", ",59]"))
+                .ok();
+        browser.get("about:blank");
+        browser.get(rig.http.base() + "/#60.003,-100,11");
+        browser.findElement(By.id("shown")).sendKeys("outlined\t");
+
+        Rig.await(
+                "both are drawn",
+                () -> browser.findElements(By.cssSelector(".shape")).size() == 2);
+        rig.client.delete("outlined", "small");
+        Rig.await(
+                "one has gone",
+                () -> browser.findElements(By.cssSelector(".shape")).size() == 1);
+        browser.get("about:blank");
+    }
+
+    @Test
     void showsLostServersAndAStatusThatDoesNotCome() throws IOException {
         try (Rig own = new Rig(3, Map.of())) {
             browser.get(own.http.base());

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * An item without fields has no bytes at all. The entry with the empty name, which no field can have, is the item's
  * <em>deadline</em>: when it expires, in milliseconds since 1970.
+ * The entry named {@code #} is no field either: see {@link Outlines}.
  * Methods that take an offset read the entry that starts there.
  */
 public final class Attributes {
@@ -34,6 +35,9 @@ public final class Attributes {
     public static final int MAX_TEXT_BYTES = 64;
 
     public static final byte[] NONE = {};
+
+    /** The name of the mark of an outline. It comes before that of any field. */
+    static final byte MARK = '#';
 
     private static final int FALSE = 0;
     private static final int TRUE = 1;
@@ -76,7 +80,7 @@ public final class Attributes {
 
     /** As {@link #fields}, but it makes no object for the usual field. */
     public static void visit(byte[] bytes, int from, int to, Visitor visitor) {
-        for (int at = afterDeadline(bytes, from, to); at < to; at = next(bytes, at)) {
+        for (int at = firstField(bytes, from, to); at < to; at = next(bytes, at)) {
             visitor.name(bytes, at + 1, bytes[at]);
             int tag = tag(bytes, at);
             if (tag >= TEXT) {
@@ -112,7 +116,7 @@ public final class Attributes {
             return Map.of();
         }
         Map<String, Object> fields = new LinkedHashMap<>();
-        for (int at = afterDeadline(bytes, from, to); at < to; at = next(bytes, at)) {
+        for (int at = firstField(bytes, from, to); at < to; at = next(bytes, at)) {
             fields.put(name(bytes, at), value(bytes, at));
         }
         return Collections.unmodifiableMap(fields);
@@ -149,7 +153,7 @@ public final class Attributes {
 
     public static int countFields(byte[] bytes) {
         int count = 0;
-        for (int at = afterDeadline(bytes, 0, bytes.length); at < bytes.length; at = next(bytes, at)) {
+        for (int at = firstField(bytes, 0, bytes.length); at < bytes.length; at = next(bytes, at)) {
             count++;
         }
         return count;
@@ -372,7 +376,25 @@ public final class Attributes {
         }
     }
 
-    /** Where the first field starts. */
+    static boolean isMark(byte[] bytes, int at, int to) {
+        return at < to && bytes[at] == 1 && bytes[at + 1] == MARK;
+    }
+
+    static byte[] mark(int length) {
+        if (length == 0) {
+            return new byte[] {1, MARK, REMOVED};
+        }
+        byte[] mark = Arrays.copyOf(new byte[] {1, MARK, DOUBLE}, 3 + Double.BYTES);
+        DOUBLES.set(mark, 3, (double) length);
+        return mark;
+    }
+
+    private static int firstField(byte[] bytes, int from, int to) {
+        int at = afterDeadline(bytes, from, to);
+        return isMark(bytes, at, to) ? next(bytes, at) : at;
+    }
+
+    /** Where the first entry that is no deadline starts. */
     public static int afterDeadline(byte[] bytes, int from, int to) {
         return from < to && bytes[from] == 0 ? next(bytes, from) : from;
     }

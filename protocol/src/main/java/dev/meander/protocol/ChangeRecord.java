@@ -41,7 +41,11 @@ public final class ChangeRecord {
     /** Its items stand in the place of the attributes, and the number is their count. */
     private static final int PACKED = 1 << 11;
 
-    private static final int KNOWN_FLAGS = (PACKED << 1) - 1;
+    private static final int SPREAD = 1 << 22;
+    /** A {@code ShapeStep} stands in the place of the value. */
+    private static final int SHAPE_STEP = 1 << 23;
+
+    private static final int KNOWN_FLAGS = ((PACKED << 1) - 1) | SPREAD | SHAPE_STEP;
     private static final int PATCH_FLAGS = PATCH | KEEPS_POSITION | KEEPS_VALUE;
 
     private static final int FLAGS_AT = 4;
@@ -115,6 +119,8 @@ public final class ChangeRecord {
                 | (change.getPatch().getKeepValue() ? KEEPS_VALUE : 0)
                 | (change.hasCheck() ? CHECK : 0)
                 | (change.getShowAttributes() ? SHOWS_ATTRIBUTES : 0)
+                | (change.getSpread() ? SPREAD : 0)
+                | (change.hasShapeStep() ? SHAPE_STEP : 0)
                 | (packed ? PACKED : 0);
         return of(
                         flags,
@@ -122,7 +128,9 @@ public final class ChangeRecord {
                         change.getLat(),
                         change.getLon(),
                         change.getVersion(),
-                        change.hasCheck() ? change.getCheck() : change.getValue(),
+                        change.hasCheck()
+                                ? change.getCheck()
+                                : change.hasShapeStep() ? change.getShapeStep() : change.getValue(),
                         packed ? change.getItems() : change.getAttributes())
                 .with(change.getCell(), change.getOrigin(), packed ? change.getItemCount() : change.getBase());
     }
@@ -183,15 +191,13 @@ public final class ChangeRecord {
 
     /** Of a patch: the step that puts the whole of this row, as the patch leaves it. */
     public ChangeRecord appliedTo(byte[] row) {
-        ByteString oldValue =
-                UnsafeByteOperations.unsafeWrap(row, Rows.HEADER_BYTES + Rows.idBytes(row, 0), Rows.valueBytes(row, 0));
         return of(
                         flags & ~PATCH_FLAGS,
                         name(),
                         has(KEEPS_POSITION) ? Rows.lat(row, 0) : lat(),
                         has(KEEPS_POSITION) ? Rows.lon(row, 0) : lon(),
                         version(),
-                        has(KEEPS_VALUE) ? oldValue : slice(valueAt(), attributesAt()),
+                        Outlines.patched(row, slice(valueAt(), attributesAt()), attributes(), has(KEEPS_VALUE)),
                         UnsafeByteOperations.unsafeWrap(attributesOver(row)))
                 .with(cell(), origin(), 0);
     }
@@ -218,6 +224,7 @@ public final class ChangeRecord {
                 .setFresh(isFresh())
                 .setBackground(isBackground())
                 .setExpired(isExpiry())
+                .setSpread(isSpread())
                 .setShowAttributes(showsAttributes());
         if (hasOrigin()) {
             change.setOrigin(origin());
@@ -228,7 +235,9 @@ public final class ChangeRecord {
                     .setKeepPosition(has(KEEPS_POSITION))
                     .setKeepValue(has(KEEPS_VALUE));
         }
-        change = isCheck() ? change.setCheck(value) : change.setValue(value);
+        change = isCheck()
+                ? change.setCheck(value)
+                : isShapeStep() ? change.setShapeStep(value) : change.setValue(value);
         return (has(PACKED) ? change.setItems(attributes).setItemCount(itemCount()) : change.setAttributes(attributes))
                 .build();
     }
@@ -271,6 +280,23 @@ public final class ChangeRecord {
 
     public boolean showsAttributes() {
         return has(SHOWS_ATTRIBUTES);
+    }
+
+    public boolean isSpread() {
+        return has(SPREAD);
+    }
+
+    /** A copy that says that the pieces of its shapes are in place. */
+    public ChangeRecord spread() {
+        return decided(SPREAD, version(), cell(), origin(), has(PATCH) ? number() : 0);
+    }
+
+    public boolean isShapeStep() {
+        return has(SHAPE_STEP);
+    }
+
+    public boolean hasOutline() {
+        return !has(PACKED | CHECK) && Outlines.length(bytes, attributesAt(), end) != 0;
     }
 
     public boolean hasDeadline() {
@@ -332,7 +358,7 @@ public final class ChangeRecord {
         return slice(attributesAt(), end);
     }
 
-    /** Of a check. */
+    /** Of a check. Of a shape's step, its {@code ShapeStep}. */
     public ByteString conditions() {
         return slice(valueAt(), attributesAt());
     }

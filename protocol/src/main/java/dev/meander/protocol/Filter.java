@@ -26,7 +26,10 @@ public final class Filter {
     public static final Filter ALL = new Filter(new byte[0], ByteString.EMPTY, 0);
 
     /** Matches every item that has a field or a deadline. It is one byte, and takes no further condition. */
-    public static final Filter ANY_ATTRIBUTE = new Filter();
+    public static final Filter ANY_ATTRIBUTE = new Filter((byte) -1);
+
+    /** Likewise, every shape. Only for scans, since version 5. */
+    public static final Filter ANY_OUTLINE = new Filter((byte) -2);
 
     static final byte ANY_OF = 0x40;
     static final byte ALL_OF = 0x41;
@@ -128,8 +131,8 @@ public final class Filter {
     /** How many have been added with {@code and}. */
     private final int conditions;
 
-    private Filter() {
-        this.bytes = new byte[] {-1};
+    private Filter(byte only) {
+        this.bytes = new byte[] {only};
         this.identity = ByteString.copyFrom(bytes);
         this.comparisons = new int[0];
         this.jumps = new short[0];
@@ -160,7 +163,9 @@ public final class Filter {
     public static Filter of(ByteString wire) {
         return wire.isEmpty()
                 ? ALL
-                : wire.equals(ANY_ATTRIBUTE.toWire()) ? ANY_ATTRIBUTE : new Filter(wire.toByteArray(), wire, 0);
+                : wire.equals(ANY_ATTRIBUTE.toWire())
+                        ? ANY_ATTRIBUTE
+                        : wire.equals(ANY_OUTLINE.toWire()) ? ANY_OUTLINE : new Filter(wire.toByteArray(), wire, 0);
     }
 
     /**
@@ -225,7 +230,11 @@ public final class Filter {
 
     /** Whether the item with these {@link Attributes} meets every condition. */
     public boolean matches(byte[] attributes, int from, int to) {
-        return size() == 0 ? isEmpty() || from < to : passes((operator, entry, at) -> holds(at, attributes, from, to));
+        if (size() == 0) {
+            return isEmpty()
+                    || (bytes[0] == ANY_OUTLINE.bytes[0] ? Outlines.length(attributes, from, to) != 0 : from < to);
+        }
+        return passes((operator, entry, at) -> holds(at, attributes, from, to));
     }
 
     /** Likewise for the one comparison that a {@link Test} is given this offset for. */

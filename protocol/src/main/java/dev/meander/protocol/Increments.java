@@ -44,7 +44,7 @@ public final class Increments {
         fields(write.getPatch().getAdd())
                 .forEach((name, amount) -> sums.put(name, sum(name, before.getOrDefault(name, 0.0), (Number) amount)));
         byte[] patch = Attributes.merge(write.getAttributes().toByteArray(), Attributes.of(sums, false));
-        byte[] after = Attributes.merge(Attributes.of(before, false), patch);
+        byte[] after = Attributes.merge(Attributes.merge(Attributes.of(before, false), patch), Attributes.mark(0));
         Attributes.check(after, false);
         return write.toBuilder()
                 .setPatch(write.getPatch().toBuilder().clearAdd())

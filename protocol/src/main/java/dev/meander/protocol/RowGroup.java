@@ -2,11 +2,13 @@ package dev.meander.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A cursor over one layer's {@link Rows} in a reply. They are in no particular order. A <em>row group</em> is,
@@ -78,6 +80,18 @@ public final class RowGroup {
             }
         }
         return group;
+    }
+
+    /** Whether any of these groups is of one of those layers. */
+    public static boolean hasAnyLayer(ByteString groups, Set<String> layers) {
+        Backing backing = Backing.of(groups);
+        RowGroup group = new RowGroup();
+        for (int at = backing.from(); at < backing.to(); at = group.end()) {
+            if (layers.contains(group.open(backing.array(), at).layer())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The bytes of a group whose parts take so many. */

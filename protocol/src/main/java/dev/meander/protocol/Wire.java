@@ -29,6 +29,9 @@ public final class Wire {
     /** The cause of a refusal of a gateway's write or drop: a later one of another caller has been saved while it waited. */
     public static final String OVERTAKEN = "overtaken";
 
+    /** The cause of the conflict of a write's {@code inside} or {@code outside}. */
+    public static final String ZONES = "zones";
+
     /** The cause of an {@code IN_DOUBT} that no retry will settle: a recovery may have lost the receipt of the write's key. */
     public static final String KEY_IN_DOUBT = "key_in_doubt";
 

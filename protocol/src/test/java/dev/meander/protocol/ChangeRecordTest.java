@@ -45,6 +45,8 @@ class ChangeRecordTest {
                     .setAttributes(text("fields"))
                     .build(),
             arrival().setCheck(ByteString.EMPTY).build(),
+            arrival().setSpread(true).build(),
+            arrival().setShapeStep(text("put")).build(),
             arrival()
                     .setItems(ByteString.copyFrom(new byte[3 << 20]))
                     .setItemCount(9)

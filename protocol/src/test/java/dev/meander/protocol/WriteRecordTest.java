@@ -17,12 +17,13 @@ class WriteRecordTest {
     private static final ItemName NAME = ItemName.of("bikes".getBytes(UTF_8), "b1".getBytes(UTF_8));
 
     /** The name is given apart, and the rest is for the home's leader alone. */
-    private static final Set<String> UNLOGGED = Set.of("name", "waited_micros", "key");
+    private static final Set<String> UNLOGGED = Set.of("name", "waited_micros", "key", "inside", "outside");
 
     @Test
     void everyFieldOfAWriteReachesTheLog() {
         for (FieldDescriptor field : Write.getDescriptor().getFields()) {
             Object value = switch (field.getJavaType()) {
+                case STRING -> List.of("x");
                 case BOOLEAN -> true;
                 case INT -> 1;
                 case LONG -> 1L;

@@ -1,5 +1,7 @@
 package dev.meander.server;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.meander.protocol.AccessGrants;
 import dev.meander.protocol.ItemName;
@@ -165,12 +167,23 @@ final class Authorization {
     }
 
     private static @Nullable String whyNotWrite(Principal caller, Write write) {
+        boolean hasZones = write.getInsideCount() + write.getOutsideCount() > 0;
+        String ofZones = hasZones
+                ? caller.whyNot(
+                        Right.READ,
+                        ImmutableList.copyOf(Iterables.concat(write.getInsideList(), write.getOutsideList())))
+                : null;
+        if (ofZones != null) {
+            return ofZones;
+        }
         return write.getRestore() != 0
                 ? caller.mayNot(RESTORE)
                 : caller.whyNotWrite(
                         ItemName.layerOf(write.getName()),
                         !write.getWhere().isEmpty()
-                                || !write.getPatch().getAdd().isEmpty());
+                                || !write.getPatch().getAdd().isEmpty()
+                                // That tells where the item is.
+                                || (hasZones && write.getPatch().getKeepPosition()));
     }
 
     private static @Nullable String whyNotInsert(Principal caller, InsertRequest request) {

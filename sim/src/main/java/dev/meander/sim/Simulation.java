@@ -58,6 +58,9 @@ public final class Simulation {
     /** Seeds from here on have a load that is heavy on filters, unless they mix two builds. */
     static final long FIRST_FILTERING = 1_000_000_000_000L;
 
+    /** Seeds from here on have shapes instead, with the same exception. */
+    static final long FIRST_SHAPING = 2 * FIRST_FILTERING;
+
     /** The failure is null when every check passed. */
     public record Result(
             long seed,
@@ -90,7 +93,8 @@ public final class Simulation {
                             seed % ONE_FOLLOWED_IN == 1,
                             seed % ONE_KEYED_IN == 2,
                             seed % ONE_ARCHIVED_IN == 5,
-                            seed >= FIRST_FILTERING);
+                            seed >= FIRST_FILTERING && seed < FIRST_SHAPING,
+                            seed >= FIRST_SHAPING);
             if (seed % ONE_CHURN_IN == 11) {
                 world.count("run.history-churn");
                 new HistoryChurn(seed).run();
@@ -110,7 +114,8 @@ public final class Simulation {
             boolean followed,
             boolean keyed,
             boolean archived,
-            boolean filtering) {
+            boolean filtering,
+            boolean shaping) {
         world.trace(profile::toString);
         RoutingCheck routing = new RoutingCheck(cluster);
         Rollout rollout = upgrading && !profile.faults().isEmpty() ? new Rollout(cluster) : null;
@@ -148,6 +153,9 @@ public final class Simulation {
         Disaster disaster = new Disaster(cluster);
         boolean disastrous = !calm && world.chance(0.15);
         leases.start();
+        if (shaping && rollout == null) {
+            workload.startShapes();
+        }
         workload.start();
         if (keyed) {
             workload.startKeys();

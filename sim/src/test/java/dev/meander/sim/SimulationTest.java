@@ -86,6 +86,14 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseHoldsForShapes() {
+        Seeds.Summary summary = Seeds.run(Simulation.FIRST_SHAPING, SEEDS / 20, failure -> {});
+
+        assertThat(summary.failures).map(Seeds::headline).isEmpty();
+        assertThat(summary.totals.get("check.pieces")).isPositive();
+    }
+
+    @Test
     void aSeedGivesTheSameRunWithOrWithoutATrace() {
         List<Long> fingerprints = LongStream.rangeClosed(1, 8)
                 .parallel()

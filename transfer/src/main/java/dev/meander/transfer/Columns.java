@@ -74,6 +74,9 @@ final class Columns {
     private final Map<Field, Place> positions = new EnumMap<>(Field.class);
     private final Map<String, List<Place>> places = new HashMap<>();
 
+    /** Beside columns for both coordinates: one that may hold a polygon. */
+    private final @Nullable Place outlines;
+
     /** Further columns with an id's name, such as {@code @id} beside {@code id}. They must agree with the first. */
     private List<Place> otherIds = List.of();
 
@@ -91,6 +94,10 @@ final class Columns {
                 place(field, chosen);
             }
         }
+        List<Place> others = oneCell || !fields.contains(Field.POSITION) || chosen.containsKey(Field.POSITION)
+                ? List.of()
+                : matching(names, name -> Field.OUTLINE_NAMES.contains(plain(name)));
+        outlines = others.size() == 1 ? others.getFirst() : null;
         rest = IntStream.range(0, names.size())
                 .filter(column ->
                         !positions.containsValue(new Place(column, "")) && !otherIds.contains(new Place(column, "")))
@@ -263,6 +270,37 @@ final class Columns {
                         requireNonNull(positions.get(Field.POSITION)).name(names),
                         Objects.requireNonNullElse(value(Field.POSITION, cells), JsonValue.ofText("")))
                 : new Position(get(Field.LAT, cells), get(Field.LON, cells));
+    }
+
+    /** The polygon that a row has beside its coordinates, if any. Throws if it cannot be read. */
+    @Nullable
+    Outline outlineBeside(List<String> cells) {
+        JsonValue cell = outlines == null ? null : outlines.value(cells);
+        return outlines == null || cell == null ? null : Outline.of(outlines.name(names), cell);
+    }
+
+    /** Whether the row makes nothing of this column, which is among the {@link #rest}. */
+    boolean leavesOut(int column, List<String> cells, boolean isShape) {
+        if (outlines != null && outlines.column == column) {
+            return !isShape && !outlines.text(cells).isEmpty();
+        }
+        return !(isShape
+                && positionBeside(cells) != null
+                && List.of("lat", "lon").contains(names.get(column)));
+    }
+
+    /** The position that a row has beside the polygon in its one cell, as an export writes it, if any. */
+    @Nullable
+    Position positionBeside(List<String> cells) {
+        Place lat = place("lat");
+        Place lon = place("lon");
+        return has(Field.POSITION)
+                        && lat != null
+                        && lon != null
+                        && Coordinate.isNumber(lat.text(cells))
+                        && Coordinate.isNumber(lon.text(cells))
+                ? new Position(lat.text(cells), lon.text(cells))
+                : null;
     }
 
     /** Whether the cells fill the columns exactly, and have a position. */

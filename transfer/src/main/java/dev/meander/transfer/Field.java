@@ -32,6 +32,9 @@ public enum Field {
     FIELDS(List.of("fields"), List.of()),
     TTL(List.of("ttls"), List.of());
 
+    /** Of a column that makes a shape of a row which has both coordinates too. */
+    static final ImmutableList<String> OUTLINE_NAMES = ImmutableList.of("geometry", "geom", "thegeom", "wkt");
+
     final ImmutableList<String> names;
 
     /** Taken only when no column has one of {@link #names}. */

@@ -142,6 +142,10 @@ final class ItemFinder implements JsonReader.Items {
             skips++;
             return;
         }
+        if (path.equals("data." + GbfsZones.GLOBAL_RULES)) {
+            rows.note("rules", path, () -> "the " + GbfsZones.GLOBAL_RULES + " belong to no zone, and are left out");
+            return;
+        }
         long before = lists;
         long skipsBefore = skips;
         long records = listed && value.isObject() ? 0 : records(value);

@@ -21,6 +21,25 @@ import tools.jackson.core.io.NumberOutput;
 
 /** Writes items so that {@link ItemReader} gives back every byte. */
 public interface ItemWriter {
+    /** The columns of a table. It refuses an item that needs more. */
+    enum Width {
+        PLAIN(5),
+        /** Also fields and the time left. */
+        FIELDS(7),
+        /** Also the geometry. */
+        SHAPES(8);
+
+        private final int columns;
+
+        Width(int columns) {
+            this.columns = columns;
+        }
+
+        public static Width of(Item item) {
+            return item.geometry() != null ? SHAPES : item.hasFieldsOrExpires() ? FIELDS : PLAIN;
+        }
+    }
+
     void write(Item item);
 
     void flush() throws IOException;
@@ -30,23 +49,22 @@ public interface ItemWriter {
         flush();
     }
 
-    /** {@code withFields} says whether a table has columns for fields and time left. Without them it refuses items that need them. */
-    static ItemWriter of(Format format, OutputStream out, boolean withFields) {
-        return of(format, out, withFields, false);
+    static ItemWriter of(Format format, OutputStream out, Width width) {
+        return of(format, out, width, false);
     }
 
     /** {@code continued}: another writer has written the document's start, and at least one item. */
-    static ItemWriter of(Format format, OutputStream out, boolean withFields, boolean continued) {
+    static ItemWriter of(Format format, OutputStream out, Width width, boolean continued) {
         return switch (format) {
-            case CSV -> table(',', out, withFields, continued);
-            case TSV -> table('\t', out, withFields, continued);
+            case CSV -> table(',', out, width, continued);
+            case TSV -> table('\t', out, width, continued);
             case GEOJSON -> features(out, continued);
             case JSONL -> lines(out, ItemWriter::writeObject);
             case GEOJSONL -> lines(out, ItemWriter::writeFeature);
         };
     }
 
-    private static ItemWriter table(char separator, OutputStream out, boolean withFields, boolean continued) {
+    private static ItemWriter table(char separator, OutputStream out, Width width, boolean continued) {
         CsvWriter csv = CsvWriter.builder()
                 .fieldSeparator(separator)
                 .quoteStrategy(new QuoteStrategy() {
@@ -57,17 +75,17 @@ public interface ItemWriter {
                 })
                 .lineDelimiter(LineDelimiter.LF)
                 .build(out);
-        List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s");
+        List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s", "geometry");
         if (!continued) {
-            csv.writeRecord(withFields ? header : header.subList(0, 5));
+            csv.writeRecord(header.subList(0, width.columns));
         }
         return new ItemWriter() {
             @Override
             public void write(Item item) {
-                if (!withFields && (!item.fields().isEmpty() || item.timeLeft() != null)) {
+                if (Width.of(item).columns > width.columns) {
                     throw new UncheckedIOException(
                             new IOException(
-                                    "the first item with fields or a time to live was written during the export; run it again"));
+                                    "the first item with fields, a time to live or a geometry was written during the export; run it again"));
                 }
                 List<String> cells = List.of(
                         Guard.add(item.layer(), separator),
@@ -76,8 +94,9 @@ public interface ItemWriter {
                         NumberOutput.toString(item.lon(), true),
                         Guard.add(item.value(), separator),
                         item.fields().isEmpty() ? "" : JsonValue.JSON.writeValueAsString(plain(item.fields())),
-                        item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString());
-                csv.writeRecord(withFields ? cells : cells.subList(0, 5));
+                        item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString(),
+                        item.geometry() == null ? "" : item.geometry().toWkt());
+                csv.writeRecord(cells.subList(0, width.columns));
             }
 
             @Override
@@ -135,15 +154,26 @@ public interface ItemWriter {
         writeName(json, item);
         json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
         writeValue(json, item);
+        if (item.geometry() != null) {
+            json.writeName("geometry").writeRawValue(item.geometry().toGeoJson());
+        }
         json.writeEndObject();
     }
 
     private static void writeFeature(JsonGenerator json, Item item) {
         json.writeStartObject().writeStringProperty("type", "Feature");
-        json.writeObjectPropertyStart("geometry").writeStringProperty("type", "Point");
-        json.writeName("coordinates").writeArray(new double[] {item.lon(), item.lat()}, 0, 2);
-        json.writeEndObject().writeObjectPropertyStart("properties");
+        if (item.geometry() == null) {
+            json.writeObjectPropertyStart("geometry").writeStringProperty("type", "Point");
+            json.writeName("coordinates").writeArray(new double[] {item.lon(), item.lat()}, 0, 2);
+            json.writeEndObject();
+        } else {
+            json.writeName("geometry").writeRawValue(item.geometry().toGeoJson());
+        }
+        json.writeObjectPropertyStart("properties");
         writeName(json, item);
+        if (item.geometry() != null) {
+            json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
+        }
         writeValue(json, item);
         json.writeEndObject().writeEndObject();
     }

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON object or array as the cells of a row. An array's columns are named by their numbers. The members of {@code
@@ -28,6 +29,10 @@ final class JsonRecord extends AbstractList<String> {
 
     /** Whether it had more members than are kept. */
     boolean overfull;
+
+    /** The member that holds its properties, if any. */
+    @Nullable
+    JsonValue propertiesValue;
 
     private List<JsonValue> properties = List.of();
     private String propertiesName = PROPERTIES;
@@ -55,6 +60,7 @@ final class JsonRecord extends AbstractList<String> {
         for (JsonValue member : members) {
             if (member.name.equals(propertiesName) && (member.isObject() || member.isNull())) {
                 properties = member.children();
+                propertiesValue = member;
             } else if (!geometry
                     || !((member.name.equals("type") && member.text().equalsIgnoreCase("Feature"))
                             || member.name.equals("bbox"))) {

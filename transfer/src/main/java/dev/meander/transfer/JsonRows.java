@@ -15,6 +15,7 @@ final class JsonRows {
     private final Likeness likeness;
     private final Overrides overrides;
     private final ListedIds ids;
+    private final GbfsZones zones;
     private final Map<Field, String> featureColumns = new EnumMap<>(Field.class);
     private final Map<List<String>, Columns> plainShapes = new HashMap<>();
     private final Map<List<String>, Columns> featureShapes = new HashMap<>();
@@ -23,6 +24,7 @@ final class JsonRows {
         this.rows = rows;
         this.likeness = likeness;
         overrides = rows.options.overrides();
+        zones = new GbfsZones(rows);
         ids = new ListedIds(!overrides.items().isEmpty());
         featureColumns.putAll(rows.chosen);
         if (!rows.chosen.containsKey(Field.LAT) && !rows.chosen.containsKey(Field.LON)) {
@@ -68,7 +70,9 @@ final class JsonRows {
     }
 
     /** @param list the same object for all the rows of one list */
-    void accept(JsonValue value, JsonRecord record, String path, Object list) {
+    void accept(JsonValue value, JsonRecord given, String path, Object list) {
+        JsonRecord record =
+                GbfsZones.isList(path) && value.isObject() && value.isWhole() ? zones.complete(given) : given;
         Columns columns;
         try {
             columns = columnsOf(value, record, path);

@@ -19,7 +19,7 @@ public final class PageWriter implements Consumer<List<Item>> {
 
     private final Format format;
     private final OutputStream out;
-    private final boolean withFields;
+    private final ItemWriter.Width width;
 
     /** Writes the document's start, its first items and its end. */
     private final ItemWriter document;
@@ -28,11 +28,11 @@ public final class PageWriter implements Consumer<List<Item>> {
     private boolean begun;
 
     /** As {@link ItemWriter#of}. */
-    public PageWriter(Format format, OutputStream out, boolean withFields) {
+    public PageWriter(Format format, OutputStream out, ItemWriter.Width width) {
         this.format = format;
         this.out = out;
-        this.withFields = withFields;
-        this.document = ItemWriter.of(format, out, withFields);
+        this.width = width;
+        this.document = ItemWriter.of(format, out, width);
     }
 
     @Override
@@ -54,7 +54,7 @@ public final class PageWriter implements Consumer<List<Item>> {
 
     private ByteArrayOutputStream format(List<Item> page) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        writeAndFlush(page, ItemWriter.of(format, bytes, withFields, true));
+        writeAndFlush(page, ItemWriter.of(format, bytes, width, true));
         return bytes;
     }
 

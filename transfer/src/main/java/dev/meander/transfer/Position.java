@@ -1,5 +1,6 @@
 package dev.meander.transfer;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
@@ -9,13 +10,16 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position as a file spells it.
  *
  * @param rest says what else its cell holds; empty if nothing
+ * @param outline if the cell holds a polygon, whose first vertex the position then is
  */
-record Position(String lat, String lon, String rest) {
+record Position(
+        String lat, String lon, String rest, @Nullable Outline outline) {
     private static final String HEIGHT = "its height or measure";
     private static final String NUMBER = "([-+.\\deE]++)";
     /** Well-known text, which has the longitude first and may have a height and a measure after the latitude. */
@@ -41,6 +45,10 @@ record Position(String lat, String lon, String rest) {
     private static final Pattern PAIR =
             Pattern.compile("[(\\[]?\\s*+" + NUMBER + "[,;\\s]++" + NUMBER + "\\s*+[)\\]]?");
 
+    Position(String lat, String lon, String rest) {
+        this(lat, lon, rest, null);
+    }
+
     Position(String lat, String lon) {
         this(lat, lon, "");
     }
@@ -51,6 +59,14 @@ record Position(String lat, String lon, String rest) {
      * @param column its name, which alone can tell the order of two bare numbers
      */
     static Position of(String column, JsonValue cell) {
+        Outline outline = Outline.of(column, cell);
+        if (outline != null) {
+            return new Position(
+                    BigDecimal.valueOf(outline.first().lat()).toPlainString(),
+                    BigDecimal.valueOf(outline.first().lon()).toPlainString(),
+                    outline.hasHeights() ? HEIGHT : "",
+                    outline);
+        }
         if (cell.isObject()) {
             return ofObject(column, cell);
         }
@@ -92,6 +108,7 @@ record Position(String lat, String lon, String rest) {
         List<String> pair = pair(text.strip());
         return pair.isEmpty()
                 ? ANY_WKT.matcher(text).lookingAt()
+                        || Outline.isSpelled(text)
                         || LETTERED.matcher(text).matches()
                         || (WKB.matcher(text).matches() && text.matches("(?:\\\\x)?(?:0101.{6}|0000000001)(?:.{8})++"))
                 : pair.stream().noneMatch(number -> Double.isNaN(Coordinate.fraction(number)));
@@ -138,8 +155,8 @@ record Position(String lat, String lon, String rest) {
             if (point == null
                     || !List.of("point", "multipoint").contains(type.text().toLowerCase(Locale.ROOT))
                     || point.children().stream().anyMatch(JsonValue::isArray)) {
-                throw new IllegalArgumentException(
-                        "the geometry is a " + Columns.quote(type.text()) + ", and only a single point can be an item");
+                throw new IllegalArgumentException("the geometry is a " + Columns.quote(type.text())
+                        + ", and an item is a single point, a Polygon or a MultiPolygon");
             } else if (point.children().size() < 2) {
                 throw new IllegalArgumentException("the Point needs a longitude and a latitude");
             }
@@ -164,7 +181,8 @@ record Position(String lat, String lon, String rest) {
         return new Position(
                 position.lat,
                 position.lon,
-                others + (others.isEmpty() || position.rest.isEmpty() ? "" : ", ") + position.rest);
+                others + (others.isEmpty() || position.rest.isEmpty() ? "" : ", ") + position.rest,
+                position.outline);
     }
 
     private static IllegalArgumentException notAPoint(String text) {
@@ -172,6 +190,6 @@ record Position(String lat, String lon, String rest) {
                 text.isEmpty()
                         ? "the position is empty"
                         : "the position " + Columns.quote(text)
-                                + " is not one point in degrees, such as POINT (13.4 52.5)");
+                                + " is not one point in degrees, such as POINT (13.4 52.5), nor a polygon");
     }
 }

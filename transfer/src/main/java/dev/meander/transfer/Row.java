@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import com.google.common.hash.Hashing;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
+import dev.meander.geo.Geometry;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +24,17 @@ public record Row(
         byte[] value,
         Map<String, Object> fields,
         @Nullable Duration ttl,
+        @Nullable Geometry geometry,
         Write write) {
     private static final int FIELD_BYTES = 12;
 
     public Row(long line, String layer, String id, double lat, double lon, byte[] value, Write write) {
-        this(line, layer, id, lat, lon, value, Map.of(), null, write);
+        this(line, layer, id, lat, lon, value, Map.of(), null, null, write);
     }
 
     /** As an export would give it, but for its version. */
     public Item item() {
-        return new Item(layer, id, lat, lon, value, 0, fields, ttl);
+        return new Item(layer, id, lat, lon, value, 0, fields, ttl, geometry);
     }
 
     /** Of its layer and id. */
@@ -44,6 +46,10 @@ public record Row(
 
     /** About what it takes to store. */
     int bytes() {
-        return layer.length() + id.length() + value.length + FIELD_BYTES * fields.size();
+        return layer.length()
+                + id.length()
+                + value.length
+                + FIELD_BYTES * fields.size()
+                + (geometry == null ? 0 : geometry.encoded().length);
     }
 }

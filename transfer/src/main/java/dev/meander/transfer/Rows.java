@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
+import dev.meander.geo.Geometry;
 import dev.meander.protocol.FieldValues;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,10 +141,10 @@ final class Rows {
      */
     @Nullable
     Row toRow(long line, Columns columns, List<String> cells, boolean guarded) {
-        if (columns != lastColumns) {
+        boolean isNew = columns != lastColumns;
+        if (isNew) {
             lastColumns = columns;
             checkHeadings(columns);
-            noteLeftOut(columns);
         }
         named.see(columns, cells);
         Row row;
@@ -151,9 +152,15 @@ final class Rows {
             row = parse(line, columns, cells, guarded && !options.verbatim());
         } catch (IllegalArgumentException | MeanderException e) {
             // Numbers in another system are mostly out of range, and it is the system that should be named.
+            if (isNew) {
+                noteLeftOut(columns, cells, false);
+            }
             checkUnused(line, columns, cells, 0, 0);
             reject(line, String.valueOf(e.getMessage()));
             return null;
+        }
+        if (isNew) {
+            noteLeftOut(columns, cells, row.geometry() != null);
         }
         checkUnused(line, columns, cells, row.lat(), row.lon());
         return row;
@@ -252,8 +259,9 @@ final class Rows {
         }
     }
 
-    private void noteLeftOut(Columns columns) {
+    private void noteLeftOut(Columns columns, List<String> cells, boolean isShape) {
         List<String> rest = Arrays.stream(columns.rest)
+                .filter(column -> columns.leavesOut(column, cells, isShape))
                 .filter(column -> !fieldColumns.takes(columns, column))
                 .filter(column -> overrides.sideColumns().stream().noneMatch(columns.names.get(column)::equals))
                 .mapToObj(columns.names::get)
@@ -311,11 +319,19 @@ final class Rows {
 
     private Row parse(long line, Columns columns, List<String> cells, boolean guarded) {
         Position position = columns.position(cells);
-        double lat = degrees(Field.LAT, position.lat(), columns, cells);
-        double lon = degrees(Field.LON, position.lon(), columns, cells);
+        Position beside = position.outline() == null ? position : columns.positionBeside(cells);
+        double lat =
+                degrees(Field.LAT, Objects.requireNonNullElse(beside, position).lat(), columns, cells);
+        double lon =
+                degrees(Field.LON, Objects.requireNonNullElse(beside, position).lon(), columns, cells);
         if (Math.abs(lat) > 90 && Math.abs(lat) <= 180 && Math.abs(lon) <= 90) {
             throw new IllegalArgumentException(
                     "latitude must be from -90 to 90, not " + lat + "; are latitude and longitude swapped?");
+        }
+        Geometry geometry = geometry(position.outline() == null ? columns.outlineBeside(cells) : position.outline());
+        if (geometry != null && beside == null) {
+            lat = geometry.inside().lat();
+            lon = geometry.inside().lon();
         }
         String layer = name(line, columns.get(Field.LAYER, cells), guarded);
         if (layer.isEmpty()) {
@@ -332,7 +348,18 @@ final class Rows {
         noteGaps(line, columns, cells, position);
         Write put = Write.put(layer, id, lat, lon, value);
         put = fields.isEmpty() ? put : put.fields(fields);
-        return new Row(line, layer, id, lat, lon, value, fields, ttl, ttl == null ? put : put.ttl(ttl));
+        put = geometry == null ? put : put.geometry(geometry);
+        return new Row(line, layer, id, lat, lon, value, fields, ttl, geometry, ttl == null ? put : put.ttl(ttl));
+    }
+
+    private @Nullable Geometry geometry(@Nullable Outline outline) {
+        if (outline != null
+                && (overrides.southPositive()
+                        || overrides.westPositive()
+                        || !overrides.sideColumns().isEmpty())) {
+            throw new IllegalArgumentException("the options that change signs are for points, and this is a polygon");
+        }
+        return outline == null ? null : outline.build();
     }
 
     private double degrees(Field field, String text, Columns columns, List<String> cells) {

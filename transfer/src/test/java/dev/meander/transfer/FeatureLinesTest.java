@@ -14,7 +14,7 @@ class FeatureLinesTest {
     @ValueSource(strings = {"a.geojsonl", "a.geojsonseq", "a.geojsons.gz"})
     void aFileNamedForGeoJsonHoldsAFeatureOnEachLine(String name) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        ItemWriter writer = ItemWriter.of(Format.of(name).orElseThrow(), out, true);
+        ItemWriter writer = ItemWriter.of(Format.of(name).orElseThrow(), out, ItemWriter.Width.FIELDS);
         Item item = new Item("bikes", "b1", 52.5, 13.4, "red".getBytes(UTF_8), 0);
         writer.write(item);
         writer.write(item);

@@ -25,12 +25,12 @@ class PageWriterTest {
     @EnumSource(Format.class)
     void pagesMakeTheSameDocumentAsSingleItems(Format format) throws IOException {
         ByteArrayOutputStream expected = new ByteArrayOutputStream();
-        ItemWriter single = ItemWriter.of(format, expected, true);
+        ItemWriter single = ItemWriter.of(format, expected, ItemWriter.Width.FIELDS);
         ITEMS.forEach(single::write);
         single.finish();
 
         ByteArrayOutputStream written = new ByteArrayOutputStream();
-        PageWriter pages = new PageWriter(format, written, true);
+        PageWriter pages = new PageWriter(format, written, ItemWriter.Width.FIELDS);
         for (List<Item> page : Lists.partition(ITEMS, 7)) {
             pages.accept(List.of());
             pages.accept(page);
@@ -42,7 +42,7 @@ class PageWriterTest {
 
     @Test
     void anItemThatALaterPageCannotHoldFailsTheDocument() {
-        PageWriter pages = new PageWriter(Format.CSV, OutputStream.nullOutputStream(), false);
+        PageWriter pages = new PageWriter(Format.CSV, OutputStream.nullOutputStream(), ItemWriter.Width.PLAIN);
         pages.accept(ITEMS);
         pages.accept(List.of(new Item("a", "b", 1, 2, new byte[0], 1, Map.of("n", 1.0), null)));
 

@@ -3,6 +3,7 @@ package dev.meander.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import dev.meander.client.Item;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -141,7 +142,7 @@ class RoundTripTest {
     private static byte[] export(Format format, List<Item> items) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         ItemWriter writer = ItemWriter.of(
-                format, out, items.stream().anyMatch(item -> !item.fields().isEmpty()));
+                format, out, items.stream().map(ItemWriter.Width::of).reduce(ItemWriter.Width.PLAIN, Comparators::max));
         items.forEach(writer::write);
         writer.finish();
         return out.toByteArray();

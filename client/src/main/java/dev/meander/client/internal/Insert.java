@@ -55,6 +55,7 @@ final class Insert {
                 && write.extras.patch() == null
                 && write.extras.where().isEmpty()
                 && write.extras.key().isEmpty()
+                && !write.involvesShapes()
                 && write.extras.ttlMillis() == 0;
     }
 

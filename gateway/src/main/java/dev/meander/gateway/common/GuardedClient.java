@@ -16,6 +16,7 @@ import dev.meander.client.Pages;
 import dev.meander.client.ReadResult;
 import dev.meander.client.RequestSource;
 import dev.meander.client.Search;
+import dev.meander.client.Shapes;
 import dev.meander.client.Watch;
 import dev.meander.client.WatchPage;
 import dev.meander.client.Write;
@@ -172,6 +173,12 @@ public final class GuardedClient {
         return read(search.namedLayers(), () -> client.search(search));
     }
 
+    public CompletableFuture<Shapes> containing(Search point, boolean withGeometry) {
+        return read(
+                point.namedLayers(),
+                () -> withGeometry ? client.containingWithGeometry(point) : client.containing(point));
+    }
+
     public Pages<Answer> stream(Search search) {
         return pages(search.namedLayers(), () -> client.stream(search));
     }
@@ -237,7 +244,9 @@ public final class GuardedClient {
     }
 
     private @Nullable String whyNot(Write write) {
-        return caller().whyNotWrite(write.layer(), write.readsFields());
+        String reason = caller().whyNotWrite(write.layer(), write.readsFields());
+        List<String> zones = write.zoneLayers();
+        return reason != null || zones.isEmpty() ? reason : caller().whyNot(Right.READ, zones);
     }
 
     /** Throws if it is refused from the start. */

@@ -71,6 +71,6 @@ public record Worker(
     public CompletableFuture<Optional<Item>> get(GuardedClient client, String layer, String id, boolean withValue) {
         return reads.run(
                 () -> client.get(layer, id, withValue),
-                found -> found.isPresent() ? found.get().value().length : 0);
+                found -> found.isPresent() ? found.get().contentBytes() : 0);
     }
 }

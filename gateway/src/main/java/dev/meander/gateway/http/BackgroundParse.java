@@ -34,11 +34,15 @@ final class BackgroundParse {
      * @param then runs on the loop
      */
     static <T> void run(Exchange exchange, byte[] body, Function<LongConsumer, T> parse, Consumer<T> then) {
-        if (body.length <= SMALL_BYTES) {
+        if (isSmall(body)) {
             then.accept(parse.apply(exchange::reserve));
         } else {
             start(exchange, parse, then);
         }
+    }
+
+    static boolean isSmall(byte[] body) {
+        return body.length <= SMALL_BYTES;
     }
 
     /** As {@link #run}, but never on the loop. */

@@ -3,6 +3,7 @@ package dev.meander.gateway.http;
 import static dev.meander.gateway.common.Errors.invalid;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
 import dev.meander.client.ItemKey;
@@ -14,15 +15,20 @@ import dev.meander.gateway.common.GuardedClient;
 import dev.meander.gateway.json.ItemsJson;
 import dev.meander.gateway.json.Json;
 import dev.meander.gateway.json.WriteFields;
+import dev.meander.wire.AccessGrant.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -32,6 +38,8 @@ final class ItemCalls {
     private static final int RESULT_BYTES = 400;
 
     private static final int PREVIEW_BYTES = 256;
+
+    private static final byte[] COORDINATES = "\"coordinates\"".getBytes(StandardCharsets.UTF_8);
 
     static final Set<ErrorCode> CLUSTER_FAULTS =
             Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN);
@@ -70,25 +78,23 @@ final class ItemCalls {
                         .get(exchange.client(), layer(target), id(target), style.values())
                         .thenApply(found -> {
                             Item item = asked.shown(found);
-                            exchange.requireRoom(style.values() ? item.value().length : 0);
+                            exchange.requireRoom(style.values() ? item.contentBytes() : 0);
                             return ItemsJson.item(item, style);
                         }));
     }
 
     static void put(Exchange exchange) {
-        exchange.reply(
-                write(exchange, "put", WriteFields.of(exchange.takeBody())).thenApply(Json::saved));
+        write(exchange, "put", WriteFields.of(exchange.takeBody()), Json::saved);
     }
 
     static void patch(Exchange exchange) {
-        exchange.reply(
-                write(exchange, "patch", WriteFields.of(exchange.takeBody())).thenApply(Json::saved));
+        write(exchange, "patch", WriteFields.of(exchange.takeBody()), Json::saved);
     }
 
     static void delete(Exchange exchange) {
         byte[] body = exchange.takeBody();
         WriteFields fields = body.length == 0 ? new WriteFields() : WriteFields.of(body);
-        exchange.reply(write(exchange, "delete", fields).thenApply(Json::deleted));
+        write(exchange, "delete", fields, Json::deleted);
     }
 
     static void batch(Exchange exchange) {
@@ -97,17 +103,21 @@ final class ItemCalls {
         String key = KeyHeader.of(exchange.headers());
         GuardedClient client = exchange.client();
         byte[] body = exchange.takeBody();
-        BackgroundParse.run(
-                exchange,
-                body,
-                built -> WriteFields.batch(body, entry -> {
-                    Write write = entry.write();
-                    if (write != null) {
-                        client.require(write);
-                    }
-                    built.accept(memoryOf(entry));
-                }),
-                entries -> batch(exchange, key == null ? entries : keyed(entries, key), folding));
+        Function<LongConsumer, List<WriteFields.Entry>> parse = built -> WriteFields.batch(body, entry -> {
+            Write write = entry.write();
+            if (write != null) {
+                client.require(write);
+            }
+            built.accept(memoryOf(entry));
+        });
+        Consumer<List<WriteFields.Entry>> send =
+                entries -> batch(exchange, key == null ? entries : keyed(entries, key), folding);
+        // A short outline may take long to build.
+        if (BackgroundParse.isSmall(body) && Bytes.indexOf(body, COORDINATES) >= 0) {
+            BackgroundParse.start(exchange, parse, send);
+        } else {
+            BackgroundParse.run(exchange, body, parse, send);
+        }
     }
 
     /** Those without a key of their own get one from the request's. */
@@ -152,7 +162,7 @@ final class ItemCalls {
         }));
     }
 
-    private static CompletableFuture<Outcome> write(Exchange exchange, String op, WriteFields fields) {
+    private static void write(Exchange exchange, String op, WriteFields fields, Function<Outcome, byte[]> show) {
         if (exchange.headers().contains(HttpHeaderNames.IF_MATCH)
                 || exchange.headers().contains(HttpHeaderNames.IF_NONE_MATCH)) {
             throw invalid("in place of If-Match and If-None-Match, use the parameter if_version or if_absent");
@@ -169,11 +179,19 @@ final class ItemCalls {
         fields.require(target.flag("if_absent", false), Write::ifAbsent);
         fields.require(target.flag("if_present", false), Write::ifPresent);
         fields.requireAll(target.all("where"), target.all("filter"));
+        fields.requireZones(target.all("inside"), target.all("outside"));
         fields.allowInsert(target.flag("upsert", false));
         UnaryOperator<Write> folding = folding(target);
         target.refuseOthers();
-        Write write = folding.apply(fields.toWrite(op, layer(target), id(target)));
-        return exchange.writer().writeOrRead(write);
+        Supplier<Write> build = () -> folding.apply(fields.toWrite(op, layer(target), id(target)));
+        Consumer<Write> send =
+                write -> exchange.reply(exchange.writer().writeOrRead(write).thenApply(show));
+        if (fields.hasLargeGeometry()) {
+            exchange.client().require(Right.WRITE, List.of(layer(target)));
+            exchange.compute(exchange.worker().polygons(), build, send);
+        } else {
+            send.accept(build.get());
+        }
     }
 
     private static UnaryOperator<Write> folding(Target target) {
@@ -195,7 +213,8 @@ final class ItemCalls {
                 Arrays.copyOf(value, end),
                 item.version(),
                 item.fields(),
-                item.timeLeft());
+                item.timeLeft(),
+                item.geometry());
     }
 
     private static String layer(Target target) {

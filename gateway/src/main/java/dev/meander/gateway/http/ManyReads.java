@@ -103,13 +103,15 @@ final class ManyReads {
                 case "near" ->
                     planSearch(SearchCalls.asked(allowed(target), SearchCalls.circle(target), client), result);
                 case "box" -> planSearch(SearchCalls.asked(allowed(target), SearchCalls.edges(target), client), result);
+                case "containing" -> planLookup(ShapeCalls.Asked.of(allowed(target), client), result);
                 case "count" -> {
                     Search search = SearchCalls.matching(allowed(target), SearchCalls.boxOrCircle(target));
                     target.refuseOthers();
                     result.conditionMemory = search.conditionMemory();
                     calls.add(() -> result.await(() -> client.count(search), count -> result.add(Json.count(count))));
                 }
-                default -> throw Errors.invalid("op must be get, near, box or count, not " + Errors.quote(op));
+                default ->
+                    throw Errors.invalid("op must be get, near, box, count or containing, not " + Errors.quote(op));
             }
         } catch (MeanderException e) {
             failed++;
@@ -138,6 +140,23 @@ final class ManyReads {
                                     () -> client.search(asked.search()), answer -> encode(answer, asked, result));
                         },
                         _ -> result.size));
+    }
+
+    private void planLookup(ShapeCalls.Asked asked, Result result) {
+        result.conditionMemory = asked.point().conditionMemory();
+        calls.add(() -> result.await(() -> asked.run(client), found -> {
+            Bytes out = new Bytes();
+            ItemsJson json = new ItemsJson(asked.style(), out);
+            json.begin();
+            for (Item shape : found.items()) {
+                json.addListed(shape);
+                if (out.size() >= LongReply.PART_BYTES) {
+                    result.add(out.take());
+                }
+            }
+            asked.end(found, json);
+            result.add(out.take());
+        }));
     }
 
     private CompletableFuture<Void> getAll(boolean values) {

@@ -62,6 +62,7 @@ record Route(
                 of("get", HttpMethod.GET, item, Access.READ, ItemCalls::get),
                 of("delete", HttpMethod.DELETE, item, Access.WRITE, ItemCalls::delete),
                 of("box", HttpMethod.GET, "v1/box", Access.READ, SearchCalls::box),
+                of("containing", HttpMethod.GET, "v1/containing", Access.READ, ShapeCalls::containing),
                 of("count", HttpMethod.GET, "v1/count", Access.READ, SearchCalls::count),
                 of("within", HttpMethod.POST, "v1/within", Access.READ, SearchCalls::within),
                 of("count", HttpMethod.POST, "v1/count", Access.READ, SearchCalls::countWithin),

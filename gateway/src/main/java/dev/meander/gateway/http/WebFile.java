@@ -31,6 +31,7 @@ record WebFile(String path, String type, Supplier<byte[]> content) {
             of("map/items.js", OWN + "items.js"),
             of("map/layers.js", OWN + "layers.js"),
             of("map/search.js", OWN + "search.js"),
+            of("map/shapes.js", OWN + "shapes.js"),
             of("map/tiles.js", OWN + "tiles.js"),
             of("map/trouble.js", OWN + "trouble.js"),
             of("map/view.js", OWN + "view.js"),

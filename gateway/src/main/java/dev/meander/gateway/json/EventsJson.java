@@ -32,7 +32,7 @@ public final class EventsJson {
     public void addData(WatchEvent event) {
         Item item = event.item();
         if (item != null) {
-            items.add(item);
+            items.add(item.withoutGeometry());
             out.setSize(out.size() - 1);
         } else if (event.type() == WatchEvent.Type.LEAVE) {
             Strings.add(out.add("{\"layer\":"), event.layer());

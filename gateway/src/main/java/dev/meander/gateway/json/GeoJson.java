@@ -4,9 +4,11 @@ import static dev.meander.gateway.common.Errors.invalid;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Fences;
+import dev.meander.client.Geometries;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Search;
 import dev.meander.gateway.common.Errors;
+import dev.meander.geo.Geometry;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
 import java.util.ArrayList;
@@ -27,6 +29,8 @@ public final class GeoJson {
     /** An array and up to three numbers for each vertex, and room for the rings that close themselves. */
     private static final int MAX_VALUES = 8 * Polygon.MAX_VERTICES;
 
+    private static final int SMALL_VALUES = 300;
+
     private static final Set<String> MEMBERS = Set.of("type", "coordinates", "geometry", "features", "id");
 
     /** What a vertex takes in memory once it is indexed. So does a circle, and each ring and polygon beyond its vertices. */
@@ -34,6 +38,7 @@ public final class GeoJson {
 
     private final List<List<List<Position>>> parts = new ArrayList<>();
     private int values;
+    private boolean multiple;
 
     private GeoJson() {}
 
@@ -47,6 +52,30 @@ public final class GeoJson {
         GeoJson reader = new GeoJson();
         reader.add(WriteFields.parse(body, reader::value));
         return reader;
+    }
+
+    /** Of the value that the parser is on, which it reads to its end even if it throws. */
+    static GeoJson member(JsonParser json) {
+        GeoJson reader = new GeoJson();
+        int depth = json.streamReadContext().getNestingDepth()
+                - (json.currentToken().isStructStart() ? 1 : 0);
+        try {
+            reader.add(reader.value(json));
+            return reader;
+        } finally {
+            while (json.streamReadContext().getNestingDepth() > depth) {
+                json.nextToken();
+            }
+        }
+    }
+
+    /** Whether it takes a millisecond or so to build. */
+    boolean isSmall() {
+        return values < SMALL_VALUES && addedMemory() == 0;
+    }
+
+    public Geometry toGeometry() {
+        return Geometries.of(parts, multiple);
     }
 
     public Search build() {
@@ -182,8 +211,10 @@ public final class GeoJson {
         }
         switch (type) {
             case "Polygon" -> addPart(object.get("coordinates"));
-            case "MultiPolygon" ->
+            case "MultiPolygon" -> {
+                multiple = true;
                 array(object.get("coordinates"), "a MultiPolygon's coordinates").forEach(this::addPart);
+            }
             case "Feature" -> add(object.get("geometry"));
             case "FeatureCollection" ->
                 array(object.get("features"), "features").forEach(this::add);

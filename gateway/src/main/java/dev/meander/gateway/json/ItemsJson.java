@@ -7,6 +7,7 @@ import dev.meander.client.Explain;
 import dev.meander.client.Item;
 import dev.meander.gateway.common.Bytes;
 import dev.meander.gateway.common.Bytes.Label;
+import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import java.time.Duration;
 import java.util.Arrays;
@@ -64,13 +65,23 @@ public final class ItemsJson {
     public void add(Item item) {
         open(item.layer());
         Strings.add(out, item.id());
+        Geometry geometry = item.geometry();
         position(item.lat(), item.lon());
+        if (geometry != null && style.geoJson) {
+            out.add(LAT).addDouble(item.lat()).add(LON).addDouble(item.lon());
+        }
         content(item.version(), item.value(), 0, item.value().length);
         if (!item.fields().isEmpty()) {
             addFields(out.add(FIELDS), item.fields());
         }
         timeLeft(item.timeLeft());
-        close(item.lat(), item.lon());
+        if (geometry == null) {
+            close(item.lat(), item.lon());
+        } else {
+            out.add(style.geoJson ? "},\"geometry\":" : ",\"geometry\":")
+                    .add(geometry.toGeoJson())
+                    .add('}');
+        }
     }
 
     public void begin() {

@@ -169,6 +169,9 @@ public final class Json {
                 .writeStringProperty("code", error.code().label())
                 .writeStringProperty("message", message)
                 .writeEndObject();
+        if (error.isAboutZones()) {
+            strings(json, "zones", error.zones());
+        }
     }
 
     private static void raw(JsonGenerator json, String name, byte[] encoded) {

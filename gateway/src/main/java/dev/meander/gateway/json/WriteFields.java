@@ -10,6 +10,7 @@ import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Write;
 import dev.meander.gateway.common.Errors;
+import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.FieldValues;
 import dev.meander.protocol.Filter;
@@ -48,6 +49,8 @@ public final class WriteFields {
     private byte @Nullable [] value;
     private @Nullable Map<String, @Nullable Object> fields;
     private @Nullable Double ttlSeconds;
+    private @Nullable GeoJson geometry;
+    private boolean geometryIsNull;
     private boolean ttlIsNull;
     private boolean valueIsNull;
     private boolean fieldsAreNull;
@@ -55,6 +58,8 @@ public final class WriteFields {
     private boolean upsert;
     private final List<String> where = new ArrayList<>();
     private final List<String> filters = new ArrayList<>();
+    private final List<String> inside = new ArrayList<>();
+    private final List<String> outside = new ArrayList<>();
     private @Nullable UnaryOperator<Write> condition;
     private @Nullable MeanderException firstError;
 
@@ -107,6 +112,16 @@ public final class WriteFields {
         filters.addAll(expressions);
     }
 
+    public void requireZones(List<String> insideLayers, List<String> outsideLayers) {
+        inside.addAll(insideLayers);
+        outside.addAll(outsideLayers);
+    }
+
+    /** Whether {@link #toWrite} may take too long for a loop. */
+    public boolean hasLargeGeometry() {
+        return geometry != null && !geometry.isSmall();
+    }
+
     /** That of the request's header. */
     public void setKey(String header) {
         agree("key", key, header);
@@ -134,6 +149,11 @@ public final class WriteFields {
         agree("op", this.op, op);
         agree("layer", this.layer, layer);
         agree("id", this.id, id);
+        Geometry outline = geometry == null ? null : geometry.toGeometry();
+        if (outline != null && lat == null && lon == null && !op.equals("delete")) {
+            lat = outline.inside().lat();
+            lon = outline.inside().lon();
+        }
         Write write = switch (op) {
             case "put" ->
                 Write.put(layer, id, given("lat", lat), given("lon", lon), value == null ? new byte[0] : value);
@@ -146,6 +166,13 @@ public final class WriteFields {
             }
             default -> throw invalid("op must be put, patch or delete, not " + Errors.quote(op));
         };
+        write = outline != null || (geometryIsNull && op.equals("patch")) ? write.geometry(outline) : write;
+        for (String each : inside) {
+            write = write.inside(each);
+        }
+        for (String each : outside) {
+            write = write.outside(each);
+        }
         // Generated clients send an empty object with every write, deletes included.
         write = fields == null || fields.isEmpty() ? write : write.fields(fields);
         write = ttlSeconds == null ? write : write.ttlSeconds(ttlSeconds);
@@ -255,13 +282,20 @@ public final class WriteFields {
                 ttlIsNull = json.currentToken() == JsonToken.VALUE_NULL;
                 ttlSeconds = ttlIsNull ? null : number(name, json);
             }
-            case "where" -> readWhere(json);
+            case "geometry" -> {
+                geometryIsNull = json.currentToken() == JsonToken.VALUE_NULL;
+                geometry = geometryIsNull ? null : GeoJson.member(json);
+            }
+            case "where" -> readTexts(name, json, where);
+            case "inside" -> readTexts(name, json, inside);
+            case "outside" -> readTexts(name, json, outside);
             case "if_version" -> requireVersion(text(name, json));
             case "if_absent" -> require(flag(name, json), Write::ifAbsent);
             case "if_present" -> require(flag(name, json), Write::ifPresent);
             default ->
-                throw invalid("unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
-                        + " fields, add, ttl_s, upsert, key, where, filter, and if_version, if_absent or if_present");
+                throw invalid(
+                        "unknown field " + Errors.quote(name) + "; a write has lat, lon, value or value_base64,"
+                                + " fields, geometry, add, ttl_s, upsert, key, where, filter, inside, outside, and if_version, if_absent or if_present");
         }
     }
 
@@ -299,21 +333,21 @@ public final class WriteFields {
         }
     }
 
-    private void readWhere(JsonParser json) {
+    private static void readTexts(String name, JsonParser json, List<String> texts) {
         if (!json.isExpectedStartArrayToken()) {
-            where.add(text("where", json));
+            texts.add(text(name, json));
             return;
         }
         boolean sound = true;
         while (json.nextToken() != JsonToken.END_ARRAY) {
             sound &= json.currentToken() == JsonToken.VALUE_STRING;
-            if (where.size() <= Filter.MAX_CONDITIONS) {
-                where.add(json.getString());
+            if (texts.size() <= Filter.MAX_CONDITIONS) {
+                texts.add(json.getString());
             }
             json.skipChildren();
         }
         if (!sound) {
-            throw invalid("where must be a string or an array of strings");
+            throw invalid(name + " must be a string or an array of strings");
         }
     }
 

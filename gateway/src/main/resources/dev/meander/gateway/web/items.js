@@ -1,5 +1,6 @@
 // Shows the items of the chosen layer: from tiles while the view has many, and else from a watch, as they move.
 
+import {Outlines} from './shapes.js';
 import {DOT, TileLayer} from './tiles.js';
 import {$, api, call, compact, element, nearestCopy, plural} from './view.js';
 
@@ -20,11 +21,13 @@ export function doubtItems(doubt) {
 
 export function enableItems(map) {
   const dots = L.layerGroup().addTo(map);
-  let tiles = null, following = new AbortController();
+  let tiles = null, outlines = null, following = new AbortController();
 
   function choose() {
     tiles?.remove();
     tiles = $('shown').value ? new TileLayer($('shown').value, fail) : null;
+    outlines?.remove();
+    outlines = tiles && new Outlines(map, tiles.layer);
     say({text: ''});
     follow();
   }
@@ -51,6 +54,7 @@ export function enableItems(map) {
     if (count <= MAX_WATCHED) return watch(await call(`v1/watch?${query}&values=false`, signal), signal, onEvent);
     showTiles();
     await tiles.refresh();
+    await outlines.refresh(signal);
     signal.throwIfAborted();
     say({text: `${compact(count)} items in view`, ifCurrent: '. Zoom in to see them move.'});
   }
@@ -58,7 +62,9 @@ export function enableItems(map) {
   /** Returns once far too many have entered, and fails with the stream. */
   async function watch(response, signal, onEvent) {
     const byId = new Map();
-    let ready = false;
+    let ready = false, due = null;
+    // Outlines are read for many events at once. The dots do not depend on them.
+    const drawOutlines = delay => due ??= setTimeout(() => outlines?.refresh(signal).catch(() => {}).finally(() => due = null), delay);
     for await (const {event, item} of eventsOf(response)) {
       signal.throwIfAborted();
       onEvent();
@@ -80,6 +86,9 @@ export function enableItems(map) {
       } else if (item.error) {
         throw new Error(item.error.message);
       }
+      if (event === 'leave') outlines.forget(item);
+      else if (item.id !== undefined) outlines.see(item);
+      if (ready) drawOutlines(event === 'ready' ? 0 : REFRESH_MS);
       if (ready && event !== 'update') say({text: `${plural(byId.size, 'item')} in view`, ifCurrent: ', live'});
     }
     throw new Error('The gateway has ended the watch.');
@@ -87,6 +96,7 @@ export function enableItems(map) {
 
   /** Tiles keep no picture while they are off the map, so none outlasts a watch. */
   function showTiles() {
+    outlines?.clear();
     dots.clearLayers();
     if (!tiles || map.hasLayer(tiles)) return;
     say({text: ''});

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroundRows {
     private GroundRows() {}
 
-    /** False for the rows that hold pages of notes, and for {@link KeptRows}. */
+    /** False for the rows that hold pages of notes, for {@link KeptRows}, and for the pieces of shapes. */
     public static boolean isItem(byte[] rowName) {
         return isItem(rowName, 0);
     }

@@ -22,6 +22,9 @@ import dev.meander.server.range.state.Lookahead;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.state.RestoreFence;
 import dev.meander.server.range.state.Retention;
+import dev.meander.server.shape.Piece;
+import dev.meander.server.shape.PieceTable;
+import dev.meander.server.shape.RangeShapes;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Change;
 import dev.meander.wire.Command;
@@ -31,12 +34,15 @@ import dev.meander.wire.Fetched;
 import dev.meander.wire.Note;
 import dev.meander.wire.Place;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.ShapeReply;
+import dev.meander.wire.ShapeStep;
 import dev.meander.wire.StepReply;
 import dev.meander.wire.StepReply.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +92,7 @@ public final class GroundState implements RangeState {
 
     private final ErasedDrops erased;
 
+    private final RangeShapes shapes;
     private final RestoreFence fence;
     private final RangeHistory history;
 
@@ -120,6 +127,7 @@ public final class GroundState implements RangeState {
         this.floorWhenLost = meta.getFloorWhenLost();
         this.erased = new ErasedDrops(meta);
         this.fence = new RestoreFence(meta);
+        this.shapes = new RangeShapes(meta.getShapes());
         this.notesAtStart = meta.getNotesAtStart();
         this.notes = new Notes(span.start());
         this.pages = new Pages(span);
@@ -149,6 +157,16 @@ public final class GroundState implements RangeState {
         return open && pages.absentChangedIn() <= durableCheckpoint;
     }
 
+    /** Null unless it is open. */
+    public @Nullable RangeShapes shapesInMemory() {
+        return open ? shapes : null;
+    }
+
+    /** Those of which it may hold a shape's own row. */
+    public Set<String> shapeLayers() {
+        return shapes.layers();
+    }
+
     public boolean lacksAny(Span keys) {
         return pages.firstAbsent(keys) != null;
     }
@@ -174,25 +192,31 @@ public final class GroundState implements RangeState {
             return;
         }
         Notes stored = new Notes(span.start());
+        PieceTable pieces = new PieceTable();
         SharedPages shared = storedPages;
         Loader loader = new Loader() {
             @Override
             public void row(Key key, byte[] name, byte[] value) {
                 if (Notes.isPage(name)) {
                     stored.load(key, shared.intern(key, name, value));
+                } else if (Piece.isPiece(name)) {
+                    pieces.load(value);
                 }
             }
 
             @Override
             public void install() {
                 if (!open) {
-                    rowLock.write(() -> notes = stored);
+                    rowLock.write(() -> {
+                        notes = stored;
+                        shapes.setTable(pieces);
+                    });
                     setOpen();
                     openedNanos = reads.nanos();
                 }
             }
         };
-        Span first = Span.of(span.start());
+        Span first = shapes.withPieces(Span.of(span.start()), span);
         reads.read(
                 List.of(notesAtStart || lastNote <= forgotten ? first : span), reads.bytesIn(first), 0, loader, () -> {
                     List<Runnable> waiting = List.copyOf(opening);
@@ -327,7 +351,8 @@ public final class GroundState implements RangeState {
     @Override
     public boolean mayHaveLargeResult(Command command) {
         for (ChangeRecord step : ChangeRecords.of(command.getSteps())) {
-            if (step.isPatch() && step.hasOrigin() && !span.contains(new Key(step.cell(), step.hash()))) {
+            if (step.isShapeStep()
+                    || (step.isPatch() && step.hasOrigin() && !span.contains(new Key(step.cell(), step.hash())))) {
                 return true;
             }
         }
@@ -472,7 +497,10 @@ public final class GroundState implements RangeState {
             prefetch.run();
         }
         for (ChangeRecord step : steps) {
-            if (blind) {
+            Result ofShape = shapes.concerns(step) ? shapeStep(step, changes, reply) : null;
+            if (ofShape != null) {
+                reply.addResults(ofShape);
+            } else if (blind) {
                 reply.addResults(importStep(step.name(), step, changes));
             } else if (step.isPatch() || step.isCheck()) {
                 reply.addResults(stepFromRow(step.name(), step, changes, reply));
@@ -480,6 +508,27 @@ public final class GroundState implements RangeState {
                 reply.addResults(step(step.name(), step, changes));
             }
         }
+    }
+
+    /** Null if the step is to be taken like any other. */
+    private @Nullable Result shapeStep(ChangeRecord step, Changes changes, StepReply.Builder reply) {
+        ShapeSteps steps = new ShapeSteps(shapes, span, pages, fence);
+        if (!step.isShapeStep()) {
+            return steps.refuses(step) ? Result.HAS_SHAPE : null;
+        }
+        ShapeStep action = ShapeSteps.actionOf(step);
+        // A tombstone takes the number of a note, so that the range comes to forget it.
+        lastNote += action.hasPut() && action.getPut().getTiling().isEmpty() ? 1 : 0;
+        ShapeReply answer = steps.take(step, action, floor, lastNote, changes);
+        return answer == null
+                ? Result.NOT_HERE
+                : answer.getSerializedSize() == 0
+                        ? Result.DONE
+                        : forward(
+                                Change.newBuilder()
+                                        .setAttributes(answer.toByteString())
+                                        .build(),
+                                reply);
     }
 
     /** Takes the step of a new item. Its key may be absent only if the {@link NewItemFilter} allows it. */
@@ -618,6 +667,7 @@ public final class GroundState implements RangeState {
     private DropStepReply erase(LayerErasure erasure, Changes changes) {
         erasure.apply(span, index(), history, changes);
         erasure.deleteKeptRows(notes, changes);
+        erasure.deletePieces(shapes, index(), changes);
         floor = Math.max(floor, erasure.highestVersion());
         recount();
         return DropStepReply.newBuilder().setSpan(Wire.of(span)).build();
@@ -627,6 +677,7 @@ public final class GroundState implements RangeState {
         counters.add(NOTES_FORGOTTEN, Math.max(0, number - forgotten));
         forgotten = Math.max(forgotten, number);
         floor = Math.max(floor, notes.forgetUpTo(number, changes));
+        shapes.forget(number, changes);
         notesAtStart = notes.areAtStart();
     }
 
@@ -649,7 +700,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public RangeMeta meta() {
-        return erased.describe(fence.describe(history.describe(RangeMeta.newBuilder())))
+        return erased.describe(fence.describe(history.describe(shapes.describe(RangeMeta.newBuilder()))))
                 .setItems(items)
                 .setBytes(bytes)
                 .setMark(lastNote)
@@ -692,6 +743,7 @@ public final class GroundState implements RangeState {
             // Nothing is applied meanwhile, and there may be no room for the notes twice.
             final boolean readsNotes = !open;
             final Notes loadedNotes = open ? notes : new Notes(span.start());
+            final PieceTable pieces = open ? shapes.table() : new PieceTable();
             final SharedPages shared = storedPages;
             GroundIndex loaded = new GroundIndex();
             long newest;
@@ -711,6 +763,8 @@ public final class GroundState implements RangeState {
                             new Key(cell, hash),
                             Arrays.copyOfRange(bytes, nameAt, valueAt),
                             Arrays.copyOfRange(bytes, valueAt, end));
+                } else if (readsNotes && Piece.isPiece(Arrays.copyOfRange(bytes, nameAt, valueAt))) {
+                    pieces.load(Arrays.copyOfRange(bytes, valueAt, end));
                 }
             }
 
@@ -733,6 +787,7 @@ public final class GroundState implements RangeState {
 
             @Override
             public void install() {
+                shapes.setTable(pieces);
                 adopt(loaded, loadedNotes, newest);
             }
         };
@@ -757,6 +812,7 @@ public final class GroundState implements RangeState {
         pageReads.cancel();
         pages.clear();
         newItems.shrink();
+        shapes.setTable(new PieceTable());
         notes = new Notes(span.start());
         open = false;
     }
@@ -785,7 +841,10 @@ public final class GroundState implements RangeState {
 
     @Override
     public long memoryBytes() {
-        return pages.memoryBytes() + notes.memoryBytes() + newItems.memoryBytes();
+        return pages.memoryBytes()
+                + notes.memoryBytes()
+                + newItems.memoryBytes()
+                + shapes.table().memoryBytes();
     }
 
     @Override
@@ -816,6 +875,7 @@ public final class GroundState implements RangeState {
         pageReads.cancel();
         pages.splitOff(from, right.pages);
         right.notes = notes.splitOff(from, changes);
+        shapes.splitOff(from, right.shapes, changes);
         right.open = true;
         right.notesAtStart = true;
         notesAtStart = true;
@@ -842,6 +902,7 @@ public final class GroundState implements RangeState {
         GroundState left = (GroundState) lower;
         GroundState right = (GroundState) higher;
         left.index().absorb(right.index());
+        shapes.takeOver(left.shapes, right.shapes);
         left.newItems.shrink();
         right.newItems.shrink();
         adopt(

@@ -8,6 +8,7 @@ import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.Rows;
 import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.range.state.RangeState;
+import dev.meander.server.shape.RangeShapes;
 import dev.meander.storage.Changes;
 import dev.meander.wire.DropStep;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +56,11 @@ final class LayerErasure {
                 KeptRows.delete(page, end, changes);
             }
         });
+    }
+
+    /** After {@link #apply}. */
+    void deletePieces(RangeShapes shapes, GroundIndex index, Changes changes) {
+        shapes.erase(layer, highestVersion(), index.count(layer) > 0, changes);
     }
 
     /** Throws the layer's whole tree away, and puts back any items that have been written since the cut. */

@@ -7,6 +7,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.server.ground.NoteSeries.Position;
+import dev.meander.server.shape.Piece;
 import dev.meander.storage.Changes;
 import dev.meander.wire.Note;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class Notes {
     }
 
     static boolean isPage(byte[] rowName) {
-        return rowName[0] == 0 && !KeptRows.isKept(rowName);
+        return rowName[0] == 0 && !KeptRows.isKept(rowName) && !Piece.isPiece(rowName);
     }
 
     /** Rows come in key order. */

@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +65,9 @@ public final class PlainSearches {
             return -1;
         }
         try {
-            return search(request, link, header, arrivedNanos, nowNanos);
+            return request.getContaining()
+                    ? lookUp(request, link, header, arrivedNanos, nowNanos)
+                    : search(request, link, header, arrivedNanos, nowNanos);
         } catch (IllegalArgumentException invalid) {
             // The general path finds the same fault, and words the refusal.
             return -1;
@@ -87,6 +90,7 @@ public final class PlainSearches {
             long searchedNanos = services.loop().nanos();
             if (found.pageFull()
                     || found.gaveUp()
+                    || hasOutlines(request, found, ranges)
                     || ground.metGap()
                     || !ranges.awaited().isEmpty()
                     || !ranges.isOneInstant(searchedNanos)
@@ -94,7 +98,7 @@ public final class PlainSearches {
                 return -1;
             }
             rowBytes = found.mostBytes();
-            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, found)
+            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, found.mayRepeat())
                     .beginOn(link, rowBytes);
             found.copyTo(frame);
             copiedNanos = services.loop().nanos();
@@ -110,7 +114,36 @@ public final class PlainSearches {
         return rowBytes;
     }
 
-    private WholeAnswer describe(FlatReply.Header header, HeldRanges ranges, Found found) {
+    /** The general path takes them out. */
+    private static boolean hasOutlines(QueryRequest request, Found found, HeldRanges ranges) {
+        Set<String> layers = ranges.shapeLayers();
+        return !layers.isEmpty()
+                && !(request.getWithoutValues() && request.getWithoutAttributes())
+                && found.hasAnyLayer(layers);
+    }
+
+    private int lookUp(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
+        Area point = QueryRules.checkedArea(request);
+        CausalClock clock = services.calls().causalClock();
+        ByteBuffer frame;
+        ByteString rows;
+        try (HeldRanges ranges = new HeldRanges(services.layout(), clock, arrivedNanos, false, nowNanos, 0)) {
+            rows = new ShapeLookup(request, replicas, ranges).rows;
+            if (rows == null || rows.size() > Searcher.DEFAULT_PAGE_BYTES) {
+                return -1;
+            }
+            long searchedNanos = services.loop().nanos();
+            frame = describe(header.withCausalNanos(clock.mostAt(searchedNanos)), ranges, false)
+                    .beginOn(link, rows.size());
+            log.add(ranges.held(), point, searchedNanos - nowNanos, rows.size(), false);
+        }
+        rows.copyTo(frame);
+        link.endFlat(frame);
+        services.counters().count(QUERIES);
+        return rows.size();
+    }
+
+    private WholeAnswer describe(FlatReply.Header header, HeldRanges ranges, boolean mayRepeat) {
         ClusterTime.Told time = services.clusterTime().tell();
         return new WholeAnswer(
                 header,
@@ -120,7 +153,7 @@ public final class PlainSearches {
                 ranges.readAtNanos(),
                 spansOf(ranges.held()),
                 ranges.claim(services.tokens()),
-                found.mayRepeat(),
+                mayRepeat,
                 ByteString.EMPTY);
     }
 

@@ -1,6 +1,7 @@
 package dev.meander.server.query;
 
 import dev.meander.geo.Area;
+import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.Tile;
@@ -47,6 +48,10 @@ final class QueryRules {
         if (!(area instanceof Vicinity)
                 && (request.getLimit() != 0 || !request.getAfter().isEmpty())) {
             throw new IllegalArgumentException("a limit or a cursor needs a circle");
+        }
+        if (request.getContaining()
+                && (!(area instanceof Circle) || request.getLimit() != 0 || request.hasGridZoom())) {
+            throw new IllegalArgumentException("a lookup of shapes takes only a point");
         }
         Tile.checkZoom(request.getGridZoom());
         if (request.hasGridZoom()

@@ -22,6 +22,8 @@ import dev.meander.protocol.Claim;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.GrantMeter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
+import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -40,6 +42,7 @@ import dev.meander.wire.Place;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one thread's queries and fetches from the replicas here that hold a lease, each at one instant. */
@@ -162,7 +165,9 @@ public final class QueryService {
         Read read = new Holding(
                 reply.arrivedNanos(),
                 newLease,
-                (ranges, now, waited, mayWait) -> search(request, area, forGrant, ranges, now, waited, mayWait));
+                (ranges, now, waited, mayWait) -> request.getContaining()
+                        ? lookUp(request, area, ranges, now, mayWait)
+                        : search(request, area, forGrant, ranges, now, waited, mayWait));
         if (request.getLaterPage()) {
             queue.submitPage(read, reply);
         } else {
@@ -272,6 +277,16 @@ public final class QueryService {
         LeasedGround ground = new LeasedGround(replicas, request, area, forGrant, ranges);
         QueryReply.Builder reply = QueryReply.newBuilder();
         double radius = searcher.search(QueryRules.affordable(request, queue, nowNanos), area, ground, reply);
+        if (hasOutlines(request, reply, ranges)) {
+            // Only its attributes say how much of a row's value is an outline.
+            if (request.getWithoutAttributes()) {
+                QueryRequest whole =
+                        request.toBuilder().setWithoutAttributes(false).build();
+                ground = new LeasedGround(replicas, request, area, forGrant, ranges);
+                radius = searcher.search(QueryRules.affordable(whole, queue, nowNanos), area, ground, reply.clear());
+            }
+            reply.setRowGroups(Outlines.asPoints(reply.getRowGroups(), !request.getWithoutAttributes()));
+        }
         Area searched =
                 area instanceof Vicinity near && radius < near.circle().radiusMeters() ? near.withRadius(radius) : area;
         ground.hidePages(reply, searched);
@@ -339,6 +354,33 @@ public final class QueryService {
                 endNanos - nowNanos,
                 reply.getRowGroups().size(),
                 request.getWindowMicros() > SOLE_WINDOW);
+        services.counters().count(QUERIES);
+        ranges.addTimes(reply);
+        return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));
+    }
+
+    private static boolean hasOutlines(QueryRequest request, QueryReply.Builder reply, HeldRanges ranges) {
+        Set<String> layers = ranges.shapeLayers();
+        return !layers.isEmpty()
+                && !(request.getWithoutValues() && request.getWithoutAttributes())
+                && RowGroup.hasAnyLayer(reply.getRowGroups(), layers);
+    }
+
+    private Message.@Nullable Builder lookUp(
+            QueryRequest request, Area point, HeldRanges ranges, long nowNanos, boolean mayWait) {
+        ShapeLookup lookup = new ShapeLookup(request, replicas, ranges);
+        if (lookup.failure != null) {
+            return Message.newBuilder().setFailure(lookup.failure);
+        }
+        if (lookup.replica == null || lookup.rows == null) {
+            boolean waits = mayWait && (ranges.metOldLease() || !ranges.wanted().isEmpty());
+            return waits ? null : Message.newBuilder().setFailure(notHere(lookup.key));
+        }
+        QueryReply.Builder reply = QueryReply.newBuilder()
+                .setRowGroups(lookup.rows)
+                .addAnswered(Wire.of(lookup.replica.span()))
+                .setWhole(true);
+        log.add(ranges.held(), point, services.loop().nanos() - nowNanos, lookup.rows.size(), false);
         services.counters().count(QUERIES);
         ranges.addTimes(reply);
         return services.clusterTime().tell(Message.newBuilder()).setQueryReply(reply.setLoad(queue.load()));

@@ -106,11 +106,15 @@ public final class ScanService {
         long index = first ? replica.applied() : request.getIndex();
         late.getAwaitedBuilder().setRange(replica.id()).setIndex(index);
         Span span = asked.intersect(replica.span());
+        // Asking whether there are shapes reads next to nothing of a range that has had none.
+        boolean hasNone = request.getWhere().equals(Filter.ANY_OUTLINE.toWire())
+                && replica.applied() >= index
+                && replica.state().meta().getShapes().getLayersCount() == 0;
         replicas.persistence()
                 .readSince(
                         replica,
                         index,
-                        span,
+                        hasNone ? Span.of(span.start()) : span,
                         new ScanPage(request, span, services.loop().random(), answered),
                         page -> {
                             services.counters().count(SCANS);

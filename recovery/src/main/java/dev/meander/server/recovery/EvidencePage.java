@@ -15,6 +15,7 @@ import dev.meander.server.home.state.CutRows;
 import dev.meander.server.home.state.HomeRow;
 import dev.meander.server.home.state.KeySegment;
 import dev.meander.server.home.state.LayerCuts;
+import dev.meander.server.shape.Piece;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Change;
 import dev.meander.wire.Evidence;
@@ -85,7 +86,7 @@ final class EvidencePage implements Disk.RowReader {
             } else if (isWanted(key, name, row)) {
                 addHome(name, row);
             }
-        } else if (KeptRows.isKept(name)) {
+        } else if (KeptRows.isKept(name) || Piece.isPiece(name)) {
             return;
         } else if (!GroundRows.isItem(name)) {
             GroundRows.forEachNote(key, value, (note, kept) -> addNote(key, note, kept));

@@ -8,6 +8,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Rows;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
+import dev.meander.server.shape.Piece;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Evidence;
 import dev.meander.wire.Place;
@@ -65,7 +66,7 @@ final class GroundDepartureCheck implements Disk.RowReader {
                 held.add(at(item, key.cell()));
                 add(Evidence.Kind.ITEM, item, key.cell(), Rows.version(value, 0));
             }
-        } else if (!KeptRows.isKept(name)) {
+        } else if (!KeptRows.isKept(name) && !Piece.isPiece(name)) {
             GroundRows.forEachNote(key, value, (note, _) -> {
                 if (asked.contains(note.getName())) {
                     lastNotes.merge(note.getName(), note.getVersion(), Math::max);

@@ -150,6 +150,16 @@ final class LeaderRequests {
                 if (request.hasRecall()) {
                     RecallPage rows = new RecallPage(request, span, pageBytes);
                     read(rows, rows::page);
+                } else if (request.getScan().getShapes()) {
+                    Span asked = new Span(
+                            Wire.key(request.getKey()),
+                            Wire.key(request.getScan().getEnd()));
+                    ShapesPage rows = new ShapesPage(asked.intersect(span), pageBytes);
+                    if (replica.state().meta().getShapes().getLayersCount() == 0) {
+                        RecoveryService.answer(rows.page().setRange(replica.hint()), reply);
+                    } else {
+                        read(rows, rows::page);
+                    }
                 } else {
                     RangeMeta meta = replica.state().meta();
                     EvidencePage rows = new EvidencePage(request, span, meta, pageBytes);
@@ -193,7 +203,11 @@ final class LeaderRequests {
             }
             StepRequest.Builder steps = StepRequest.newBuilder();
             request.getSteps().getStepsList().stream()
-                    .filter(step -> span.contains(StepService.keyOf(step)))
+                    .filter(step -> step.hasShapeStep() || span.contains(StepService.keyOf(step)))
+                    // A recovery makes all pieces of shapes anew at its end.
+                    .map(step -> services.version().current() < Protocol.SINCE_0_7
+                            ? step
+                            : step.toBuilder().setSpread(true).build())
                     .forEach(steps::addSteps);
             propose(
                     Command.newBuilder()

@@ -17,6 +17,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.ground.KeptRows;
 import dev.meander.server.range.state.RangeState;
+import dev.meander.server.shape.Piece;
 import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
@@ -235,7 +236,7 @@ final class Rebuild {
             public void row(Key key, byte[] name, byte[] value) {
                 if (isKept(key, name)) {
                     held.putRow(key, name, AS_STORED);
-                } else if (isHeld(key, name) && !partial) {
+                } else if (isHeld(key, name) && !partial && !isPiece(key, name)) {
                     held.putRow(key, name, value);
                 }
                 if (Span.GROUND.contains(key)) {
@@ -267,6 +268,11 @@ final class Rebuild {
 
     private static boolean isKept(Key key, byte[] name) {
         return Span.GROUND.contains(key) && KeptRows.isKept(name);
+    }
+
+    /** They are left out, since a recovery makes all pieces anew. */
+    private static boolean isPiece(Key key, byte[] name) {
+        return Span.GROUND.contains(key) && Piece.isPiece(name);
     }
 
     private boolean isHeld(Key key, byte[] name) {

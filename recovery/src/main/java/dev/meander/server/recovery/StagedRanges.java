@@ -2,6 +2,8 @@ package dev.meander.server.recovery;
 
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Rows;
 import dev.meander.server.ground.GroundRows;
 import dev.meander.server.home.state.HomeRow;
@@ -105,6 +107,10 @@ final class StagedRanges {
             }
         } else if (GroundRows.isItem(name)) {
             meta.setItems(meta.getItems() + 1).setBytes(meta.getBytes() + value.length - Rows.HEADER_BYTES);
+            String layer = Outlines.length(value) == 0 ? null : new ItemName(name).layer();
+            if (layer != null && !meta.getShapes().getLayersList().contains(layer)) {
+                meta.getShapesBuilder().addLayers(layer);
+            }
         }
     }
 }

@@ -98,7 +98,8 @@ public final class Change {
     }
 
     boolean mayBeRuledOutBy(Change last) {
-        return (last.state.mayBeAbsentBy(doneBy()) && needsItem())
+        return details.shaping().hasZones()
+                || (last.state.mayBeAbsentBy(doneBy()) && needsItem())
                 || (last.state.mayExist() && !(isAllowedBy(last) && last.state.mustMeet(details.where())));
     }
 

@@ -13,7 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param fields empty for one that a patch removes
  * @param ttlMillis 0 for none
  */
-public record Details(@Nullable Patch patch, Map<String, Optional<Object>> fields, long ttlMillis, List<Clause> where) {
+public record Details(
+        @Nullable Patch patch,
+        Map<String, Optional<Object>> fields,
+        long ttlMillis,
+        List<Clause> where,
+        Shaping shaping) {
+    public Details(@Nullable Patch patch, Map<String, Optional<Object>> fields, long ttlMillis, List<Clause> where) {
+        this(patch, fields, ttlMillis, where, Shaping.NONE);
+    }
+
+    public Details with(Shaping other) {
+        return new Details(patch, fields, ttlMillis, where, other);
+    }
+
     public static final Details NONE = new Details(null, Map.of(), 0, List.of());
 
     /** A time to live that no run uses up half of. */

@@ -124,6 +124,10 @@ public final class History {
                 if (timeline == null) {
                     throw new Violation("never written", hit.item() + " came back: " + read);
                 }
+                if (read.question().kind().isLookup()) {
+                    // It may show a change that has yet to get its last version.
+                    continue;
+                }
                 if (read.end() < timeline.restBegan) {
                     timeline.newestSeen =
                             Math.max(timeline.newestSeen, hit.item().version());
@@ -150,6 +154,7 @@ public final class History {
         }
         items.values().forEach(Timeline::resolve);
         items.values().forEach(WriteCheck::check);
+        ZoneCheck.check(items.values());
         if (oneCut) {
             items.values().stream()
                     .collect(groupingBy(item -> item.changes.getFirst().name.layer(), TreeMap::new, toList()))

@@ -20,7 +20,19 @@ public record Read(Question question, String client, long begin, long end, List<
         STREAM,
         COUNT,
         GET,
-        EXPORT
+        EXPORT,
+        /** The shapes that contain the centre. */
+        CONTAINING,
+        /** The same, with their geometry. */
+        OUTLINES;
+
+        boolean isLookup() {
+            return this == CONTAINING || this == OUTLINES;
+        }
+
+        boolean givesGeometry() {
+            return this == GET || this == EXPORT || this == OUTLINES;
+        }
     }
 
     /**

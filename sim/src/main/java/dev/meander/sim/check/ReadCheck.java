@@ -1,5 +1,7 @@
 package dev.meander.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.sim.world.Violation;
@@ -35,7 +37,9 @@ final class ReadCheck {
                 throw new Violation("nothing outside", name + " was not asked for: " + read);
             }
         }
-        checkDistances();
+        if (!question.kind().isLookup()) {
+            checkDistances();
+        }
         long obliged = 0;
         long allowed = 0;
         for (Map.Entry<Name, Timeline> entry : items.entrySet()) {
@@ -61,12 +65,28 @@ final class ReadCheck {
     }
 
     private void checkCopy(Timeline timeline, List<Change> states, Item item) {
-        if (states.stream().noneMatch(state -> Timeline.isCopy(item, state, question.values()))) {
+        if (states.stream().noneMatch(state -> isCopy(item, state))) {
             throw timeline.violation("stale item", item + " came back: " + read);
         }
-        if (!meets(item, question.terms().where()) || !mayCount(Name.of(item), new Point(item.lat(), item.lon()))) {
+        if (!meets(item, question.terms().where())
+                || !(question.kind().isLookup() || mayCount(Name.of(item), new Point(item.lat(), item.lon())))) {
             throw timeline.violation("nothing outside", item + " came back: " + read);
         }
+    }
+
+    private boolean isCopy(Item item, Change change) {
+        if (question.kind().givesGeometry() ? !change.state.mayHave(item.geometry()) : item.geometry() != null) {
+            return false;
+        }
+        if (!question.kind().isLookup()) {
+            return Timeline.isCopy(item, change, question.values());
+        }
+        // Until it is acknowledged, a change may be shown under a version that it then gives up for a higher one.
+        return change.state.mayBe(item, question.values())
+                && mayMatch(change)
+                && (change.version == 0
+                        || change.version == item.version()
+                        || (change.version > item.version() && change.doneBy() >= read.begin()));
     }
 
     static boolean meets(Item item, List<Clause> where) {
@@ -77,13 +97,17 @@ final class ReadCheck {
 
     private boolean mayMatch(Change change) {
         return change.state.mayMeet(question.terms().where())
-                && change.state.places.stream().anyMatch(place -> mayCount(change.name, place));
+                && (question.kind().isLookup()
+                        ? change.state.mayContain(requireNonNull(question.centre()))
+                        : change.state.places.stream().anyMatch(place -> mayCount(change.name, place)));
     }
 
     private boolean mustMatch(Change change) {
         return !change.state.mayBeAbsentBy(read.end())
                 && change.state.mustMeet(question.terms().where())
-                && change.state.places.stream().allMatch(place -> mustCount(change.name, place));
+                && (question.kind().isLookup()
+                        ? change.state.mustContain(requireNonNull(question.centre()))
+                        : change.state.places.stream().allMatch(place -> mustCount(change.name, place)));
     }
 
     private boolean mayCount(Name name, Point place) {

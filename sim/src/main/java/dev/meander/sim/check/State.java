@@ -2,6 +2,7 @@ package dev.meander.sim.check;
 
 import com.google.common.collect.Sets;
 import dev.meander.client.Item;
+import dev.meander.geo.Geometry;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ final class State {
 
     /** The writes whose values it may have; empty for no value. */
     private final Set<Optional<Change>> values = new HashSet<>();
+
+    /** Empty for none. */
+    private final Set<Optional<Shaping.Outline>> outlines = new HashSet<>();
 
     /** By name; empty where it may lack the field. */
     private final Map<String, Set<Optional<Object>>> fields = new HashMap<>();
@@ -54,6 +58,12 @@ final class State {
         } else {
             inherit(state.values, kept, old -> old.values, anew, Optional.empty());
         }
+        Shaping shaping = change.details.shaping();
+        if (shaping.outline() != null || shaping.removes()) {
+            state.outlines.add(Optional.ofNullable(shaping.outline()));
+        } else {
+            inherit(state.outlines, kept, old -> old.outlines, anew, Optional.empty());
+        }
         if (change.details.ttlMillis() > 0) {
             state.ttls.add(change.details.ttlMillis());
             state.expiry = change.begin + change.details.leastLifeNanos();
@@ -81,6 +91,21 @@ final class State {
         return !places.isEmpty();
     }
 
+    boolean mayContain(Point point) {
+        return outlines.stream().flatMap(Optional::stream).anyMatch(outline -> outline.mayHold(point));
+    }
+
+    boolean mustContain(Point point) {
+        return outlines.stream()
+                .allMatch(
+                        outline -> outline.filter(each -> each.mustHold(point)).isPresent());
+    }
+
+    boolean mayHave(@Nullable Geometry geometry) {
+        return outlines.stream()
+                .anyMatch(outline -> outline.map(Shaping.Outline::geometry).equals(Optional.ofNullable(geometry)));
+    }
+
     boolean mayMeet(List<Clause> where) {
         return where.isEmpty() || verdicts(where).anyMatch(met -> met);
     }
@@ -103,6 +128,7 @@ final class State {
                                 .anyMatch(source -> Arrays.equals(
                                         item.value(), source.map(Change::value).orElse(new byte[0])))
                         : item.value().length == 0)
+                && (item.geometry() == null || mayHave(item.geometry()))
                 && ttls.stream().anyMatch(ttl -> mayLeave(ttl, item.timeLeft()))
                 && Change.FIELDS.containsAll(item.fields().keySet())
                 && Change.FIELDS.stream()

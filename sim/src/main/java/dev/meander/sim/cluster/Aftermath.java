@@ -2,7 +2,6 @@ package dev.meander.sim.cluster;
 
 import static dev.meander.sim.world.World.SECONDS;
 
-import dev.meander.client.Hit;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderException;
 import dev.meander.sim.check.Area;
@@ -98,6 +97,7 @@ public final class Aftermath {
                 PATIENCE_SECONDS,
                 () -> disks.ready() && rest.unrest().isEmpty());
         disks.check();
+        PieceCheck.check(cluster);
     }
 
     /** Tiny pages may outlast a short retention. The area's bounds are then searched in halves, which must succeed. */
@@ -126,7 +126,7 @@ public final class Aftermath {
         served(client, result.error());
         // Items that expire may do so between two reads.
         return result.hits().stream()
-                .map(Hit::item)
+                .map(hit -> hit.item().withoutGeometry())
                 .filter(item -> item.timeLeft() == null)
                 .collect(Collectors.toSet());
     }

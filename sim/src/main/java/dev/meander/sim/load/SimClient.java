@@ -28,6 +28,7 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read;
 import dev.meander.sim.check.Read.Question;
+import dev.meander.sim.check.Shaping;
 import dev.meander.sim.world.Computer;
 import dev.meander.sim.world.SimLoop;
 import dev.meander.sim.world.SimNetwork;
@@ -122,7 +123,7 @@ public final class SimClient {
         long began = world.now();
         Change change = history.begin(edit.name, edit.place, edit.padding, edit.condition, edit.details, began);
         world.trace(() -> computer + " begins " + change.name + " " + change + " with a key");
-        Write write = toWrite(change).key(Long.toHexString(world.random().nextLong()));
+        Write write = toShapedWrite(change).key(Long.toHexString(world.random().nextLong()));
         new KeyedWrite(world, clients, write, stopped, (client, outcome) -> {
                     client.record(change, outcome, began);
                     done.accept(List.of(outcome));
@@ -168,7 +169,7 @@ public final class SimClient {
                             edit.name, edit.place, edit.padding, edit.condition, edit.details, world.now()))
                     .toList();
             changes.forEach(change -> world.trace(() -> computer + " begins " + change.name + " " + change));
-            List<Write> writes = changes.stream().map(SimClient::toWrite).toList();
+            List<Write> writes = changes.stream().map(SimClient::toShapedWrite).toList();
             await(call.apply(writes), (results, error) -> {
                 List<Outcome> outcomes = results != null
                         ? results
@@ -221,6 +222,12 @@ public final class SimClient {
                 case STREAM -> reading.pages(client.stream(toSearch(question)), Answer::hits);
                 case EXPORT -> reading.pages(client.export(question.layers()), SimClient::withoutDistance);
                 case COUNT -> await(client.count(toSearch(question)), reading::counted);
+                case CONTAINING ->
+                    reading.once(client.containing(toSearch(question)), shapes -> withoutDistance(shapes.items()));
+                case OUTLINES ->
+                    reading.once(
+                            client.containingWithGeometry(toSearch(question)),
+                            shapes -> withoutDistance(shapes.items()));
                 case GET -> {
                     Name name = requireNonNull(question.only());
                     reading.once(
@@ -431,6 +438,22 @@ public final class SimClient {
 
     private static List<Hit> withoutDistance(List<Item> items) {
         return items.stream().map(item -> new Hit(item, Double.NaN)).toList();
+    }
+
+    private static Write toShapedWrite(Change change) {
+        Shaping shaping = change.details.shaping();
+        Write write = toWrite(change);
+        if (shaping.outline() != null || shaping.removes()) {
+            write = write.geometry(
+                    shaping.outline() == null ? null : shaping.outline().geometry());
+        }
+        for (String layer : shaping.inside()) {
+            write = write.inside(layer);
+        }
+        for (String layer : shaping.outside()) {
+            write = write.outside(layer);
+        }
+        return write;
     }
 
     private static Write toWrite(Change change) {

@@ -4,9 +4,11 @@ import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2Point;
 import dev.meander.sim.check.Area;
 import dev.meander.sim.check.Point;
+import dev.meander.sim.check.Shaping;
 import dev.meander.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A patch of ground. Items keep coming back to its few spots, so that piles form and old keys are used again. */
 public final class Town {
@@ -75,6 +77,15 @@ public final class Town {
     public Area shape() {
         Area.Triangle triangle = new Area.Triangle(place(), anywhere(), place());
         return triangle.thicknessMeters() > meters / 100 ? triangle : box();
+    }
+
+    /** One triangle, or enough that their cells must be cut. */
+    public Shaping.Outline outline() {
+        return Shaping.Outline.of(Stream.generate(this::shape)
+                .filter(Area.Triangle.class::isInstance)
+                .map(Area.Triangle.class::cast)
+                .limit(world.chance(0.7) ? 1 : world.between(2, 12))
+                .toList());
     }
 
     private Point anywhere() {

@@ -17,6 +17,7 @@ import dev.meander.sim.check.Read.Kind;
 import dev.meander.sim.check.Read.PageEnd;
 import dev.meander.sim.check.Read.Question;
 import dev.meander.sim.check.Read.Terms;
+import dev.meander.sim.check.Shaping;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.load.SimClient.Pace;
 import dev.meander.sim.world.World;
@@ -51,6 +52,7 @@ public final class Workload {
     private int fairs;
     private boolean filtering;
     private boolean keyed;
+    private boolean shaping;
     private boolean stopped;
 
     /** Large values make a server with little memory evict ranges. */
@@ -102,6 +104,11 @@ public final class Workload {
         keyed = true;
     }
 
+    /** Makes many of the items that change into shapes, looks those up, and has puts depend on them. Before {@link #start}. */
+    public void startShapes() {
+        shaping = true;
+    }
+
     /** Adds fairs: layers whose items get every kind of write, and which are dropped a few times meanwhile. */
     public void startFairs() {
         for (long i = world.between(1, 2); i > 0; i--) {
@@ -146,17 +153,19 @@ public final class Workload {
             return;
         }
         Name name = world.pick(names);
-        Question question = world.chance(0.3)
-                ? Question.get(name)
-                : new Question(
-                        Kind.SEARCH,
-                        world.pick(towns).circle(),
-                        List.of(name.layer()),
-                        null,
-                        0,
-                        false,
-                        true,
-                        new Terms(List.of(), null, null));
+        Question question = shaping && world.chance(0.5)
+                ? lookup(world.pick(towns).place(), List.of(name.layer()))
+                : world.chance(0.3)
+                        ? Question.get(name)
+                        : new Question(
+                                Kind.SEARCH,
+                                world.pick(towns).circle(),
+                                List.of(name.layer()),
+                                null,
+                                0,
+                                false,
+                                true,
+                                new Terms(List.of(), null, null));
         Edit edit = world.chance(0.4) ? patch(name, world.pick(towns), Condition.NONE, 0, List.of()) : drift(name);
         world.pick(clients).write(List.of(edit), outcomes -> {
             if (!stopped) {
@@ -201,6 +210,11 @@ public final class Workload {
                 // The instant after an acknowledgement is when a replica is most likely to be behind.
                 world.pick(clients).read(Question.search(new Area.Circle(place, 1)), Pace.EAGER, result -> {});
             }
+            Shaping.Outline outline = edits.getLast().details().shaping().outline();
+            if (outline != null) {
+                Point corner = world.pick(outline.triangles()).a();
+                world.pick(clients).read(lookup(corner, List.of()), Pace.EAGER, result -> {});
+            }
             rest(() -> write(client));
         };
         if (keyed && edits.size() == 1 && world.chance(0.5)) {
@@ -211,12 +225,54 @@ public final class Workload {
     }
 
     private Edit move(Resident resident) {
+        return shaped(
+                new Edit(
+                        resident.name,
+                        resident.town.place(),
+                        padding(),
+                        Condition.NONE,
+                        new Details(null, fields(0.8, 0), 0, List.of())),
+                resident.name.id().startsWith("s") ? 0.1 : 0.6);
+    }
+
+    /** With that chance, the edit gets an outline. Otherwise a patch may take one away, and a plain put may depend on others. */
+    private Edit shaped(Edit edit, double share) {
+        if (!shaping) {
+            return edit;
+        }
+        boolean patch = edit.details().patch() != null;
+        boolean plain = !patch
+                && edit.condition().equals(Condition.NONE)
+                && edit.details().where().isEmpty();
+        Shaping shape = world.chance(share)
+                ? new Shaping(world.pick(towns).outline(), false, List.of(), List.of())
+                : plain && !edit.name().id().startsWith("s") && world.chance(0.7)
+                        ? new Shaping(null, false, someLayers(0.3), someLayers(0.2))
+                        : new Shaping(null, patch && world.chance(0.15), List.of(), List.of());
+        // Now and then the value is too large for the pieces.
+        int padding = world.chance(0.05) ? 5000 : edit.padding();
         return new Edit(
-                resident.name,
-                resident.town.place(),
-                padding(),
-                Condition.NONE,
-                new Details(null, fields(0.8, 0), 0, List.of()));
+                edit.name(),
+                edit.place(),
+                padding,
+                edit.condition(),
+                edit.details().with(shape));
+    }
+
+    private List<String> someLayers(double share) {
+        return LAYERS.stream().filter(layer -> world.chance(share)).toList();
+    }
+
+    private Question lookup(Point point, List<String> layers) {
+        return new Question(
+                world.chance(0.8) ? Kind.CONTAINING : Kind.OUTLINES,
+                new Area.Circle(point, 0),
+                layers,
+                null,
+                0,
+                false,
+                true,
+                new Terms(where(0.15), null, null));
     }
 
     private Edit bounce() {
@@ -232,7 +288,9 @@ public final class Workload {
     private Edit patch(Name name, Town town, Condition condition, long ttlMillis, List<Clause> where) {
         Point place = world.chance(0.75) ? town.place() : null;
         Details.Patch patch = new Details.Patch(world.chance(0.7), place != null && world.chance(0.3));
-        return new Edit(name, place, padding(), condition, new Details(patch, fields(0.25, 0.2), ttlMillis, where));
+        return shaped(
+                new Edit(name, place, padding(), condition, new Details(patch, fields(0.25, 0.2), ttlMillis, where)),
+                0.3);
     }
 
     private Map<String, Optional<Object>> fields(double share, double removedShare) {
@@ -299,12 +357,14 @@ public final class Workload {
         }
         return world.chance(0.25)
                 ? new Edit(name, null, 0, condition, new Details(null, Map.of(), 0, where))
-                : new Edit(
-                        name,
-                        world.pick(towns).place(),
-                        padding(),
-                        condition,
-                        new Details(null, fields(0.8, 0), ttlMillis, where));
+                : shaped(
+                        new Edit(
+                                name,
+                                world.pick(towns).place(),
+                                padding(),
+                                condition,
+                                new Details(null, fields(0.8, 0), ttlMillis, where)),
+                        0.6);
     }
 
     private int padding() {
@@ -312,6 +372,10 @@ public final class Workload {
     }
 
     private void read(SimClient client) {
+        if (shaping && world.chance(0.5)) {
+            read(client, lookup(world.pick(towns).place(), someLayers(0.2)), Pace.EAGER);
+            return;
+        }
         if (filtering && world.chance(0.03)) {
             // Now and then more than the client runs at once.
             List<Question> questions = Stream.generate(this::question)

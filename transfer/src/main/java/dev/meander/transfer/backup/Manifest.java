@@ -35,8 +35,8 @@ record Manifest(
         @Nullable Instant finished,
         int slices,
         List<Part.Summary> parts) {
-    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. */
-    private static final int FORMAT = 2;
+    /** Format 2 differs from 1 only in that a field may hold a long, whose bytes a reader of format 1 would misread. Format 3 adds shapes. */
+    private static final int FORMAT = 3;
 
     private static final SealedJson JSON = new SealedJson("backup", "the manifest of a backup", FORMAT);
 

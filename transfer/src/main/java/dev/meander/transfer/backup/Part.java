@@ -7,12 +7,15 @@ import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.meander.client.Item;
 import dev.meander.client.Write;
+import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.WholeFile;
@@ -37,6 +40,7 @@ import org.apache.commons.io.output.TeeOutputStream;
  *
  * <pre>
  * for each item:  layer | id | lat | lon | value | fields, as {@link Attributes} | milliseconds left, or 0
+ *                 A shape's value ends in its outline, and its fields begin with the mark: see {@link Outlines}.
  * at the end:     items (8 bytes) | those that never expire (8) | SHA-256 of the identity and all of the above (32)
  * </pre>
  *
@@ -114,13 +118,17 @@ record Part(Path file, String identity) {
         byte[] value = in.readByteArray();
         byte[] attributes = in.readByteArray();
         long millis = in.readUInt64();
+        int end = value.length - Outlines.length(attributes, 0, attributes.length);
+        Geometry geometry = end == value.length ? null : Geometry.decode(Arrays.copyOfRange(value, end, value.length));
+        value = geometry == null ? value : Arrays.copyOf(value, end);
         Map<String, Object> fields =
                 attributes.length == 0 ? Map.of() : Attributes.fields(attributes, 0, attributes.length);
         // The server that read an item may have had an earlier time than the one that wrote it.
         Duration ttl = millis == 0 ? null : Comparators.min(Duration.ofMillis(millis), RequestLimits.MAX_TTL);
         Write write = Write.put(layer, id, lat, lon, value);
         write = fields.isEmpty() ? write : write.fields(fields);
-        return new Row(number, layer, id, lat, lon, value, fields, ttl, ttl == null ? write : write.ttl(ttl));
+        write = geometry == null ? write : write.geometry(geometry);
+        return new Row(number, layer, id, lat, lon, value, fields, ttl, geometry, ttl == null ? write : write.ttl(ttl));
     }
 
     private Hasher hasher() {
@@ -145,9 +153,16 @@ record Part(Path file, String identity) {
                 writeText(name.bytes(), name.idOffset(), name.bytes().length);
                 out.writeDoubleNoTag(item.lat());
                 out.writeDoubleNoTag(item.lon());
-                out.writeByteArrayNoTag(item.value());
-                out.writeByteArrayNoTag(
-                        item.fields().isEmpty() ? Attributes.NONE : Attributes.of(item.fields(), false));
+                byte[] fields = item.fields().isEmpty() ? Attributes.NONE : Attributes.of(item.fields(), false);
+                if (item.geometry() == null) {
+                    out.writeByteArrayNoTag(item.value());
+                    out.writeByteArrayNoTag(fields);
+                } else {
+                    byte[] outline = item.geometry().encoded();
+                    out.writeByteArrayNoTag(Bytes.concat(item.value(), outline));
+                    out.writeByteArrayNoTag(
+                            Bytes.concat(Outlines.mark(outline.length).toByteArray(), fields));
+                }
                 out.writeUInt64NoTag(left == null ? 0 : left.toMillis());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

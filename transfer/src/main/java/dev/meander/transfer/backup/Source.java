@@ -55,6 +55,7 @@ public interface Source {
         Duration ttl = item.timeLeft() == null ? null : Comparators.min(item.timeLeft(), RequestLimits.MAX_TTL);
         Write write = Write.put(layer, item.id(), item.lat(), item.lon(), item.value());
         write = item.fields().isEmpty() ? write : write.fields(item.fields());
+        write = item.geometry() == null ? write : write.geometry(item.geometry());
         return new Row(
                 line,
                 layer,
@@ -64,6 +65,7 @@ public interface Source {
                 item.value(),
                 item.fields(),
                 ttl,
+                item.geometry(),
                 ttl == null ? write : write.ttl(ttl));
     }
 }

@@ -24,6 +24,9 @@ public final class Errors {
         if (failure.getCause().equals(Wire.GRANT_LIMIT)) {
             return MeanderException.overLimit(failure.getMessage(), Duration.ofMillis(failure.getRetryAfterMs()));
         }
+        if (failure.getCause().equals(Wire.ZONES)) {
+            return MeanderException.inZones(failure.getMessage(), failure.getZonesList());
+        }
         ErrorCode code = switch (failure.getCode()) {
             case INVALID -> ErrorCode.INVALID;
             case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;

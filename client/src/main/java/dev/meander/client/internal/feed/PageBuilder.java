@@ -4,7 +4,6 @@ import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.ItemChange.Op;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.LayerNames;
@@ -119,7 +118,7 @@ final class PageBuilder {
 
     private void addPut(ItemName name, byte[] row, long wallMicros) {
         if (feed.contains(row)) {
-            Item item = StoredRows.item(name, row, timeMillis.getAsLong());
+            Item item = Item.ofStored(name, row, timeMillis.getAsLong());
             changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item, instant(wallMicros)));
             storedBytes += row.length;
             heapBytes += Outbox.bytesOf(item);

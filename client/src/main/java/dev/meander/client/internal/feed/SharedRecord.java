@@ -1,9 +1,9 @@
 package dev.meander.client.internal.feed;
 
 import dev.meander.client.Item;
-import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import org.jspecify.annotations.Nullable;
 
 /** A record of an item, decoded at most once for all the watches that get it. */
@@ -30,7 +30,7 @@ final class SharedRecord {
 
     Item item() {
         if (item == null) {
-            item = StoredRows.item(name(), row, nowMillis);
+            item = Item.ofStored(name(), Outlines.asPoint(row), nowMillis);
         }
         return item;
     }

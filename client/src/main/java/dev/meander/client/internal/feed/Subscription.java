@@ -235,7 +235,7 @@ final class Subscription {
     }
 
     private WatchEvent eventOf(WatchEvent.Type type, @Nullable String fence, Item item, String cursor) {
-        Item shown = watch.search() == null ? item : watch.search().trimmed(item);
+        Item shown = (watch.search() == null ? item : watch.search().trimmed(item)).withoutGeometry();
         return new WatchEvent(type, item.layer(), item.id(), item.version(), shown, Op.PUT, fence, cursor);
     }
 

@@ -9,7 +9,6 @@ import dev.meander.client.internal.call.Checks;
 import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.PageQueue;
 import dev.meander.client.internal.call.Scope;
-import dev.meander.client.internal.rows.StoredRows;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
@@ -177,7 +176,7 @@ public final class Export {
                     fail(e);
                 }
                 long millis = baseline.millisAt(name.homeKey());
-                items.add(() -> StoredRows.item(name, row, millis));
+                items.add(() -> Item.ofStored(name, row, millis));
             }
         });
         if (!items.isEmpty()) {

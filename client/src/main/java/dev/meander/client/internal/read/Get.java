@@ -10,6 +10,8 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
+import dev.meander.protocol.Rows;
 import dev.meander.wire.Fetched;
 import dev.meander.wire.LocateReply;
 import dev.meander.wire.LocateRequest;
@@ -56,6 +58,11 @@ public final class Get extends Operation {
 
     static Item item(ItemName name, WireItem item, LongSupplier time) {
         byte[] attributes = item.getAttributes().toByteArray();
+        if (Outlines.length(attributes, 0, attributes.length) != 0) {
+            byte[] row = Rows.of(
+                    name, item.getLat(), item.getLon(), item.getVersion(), item.getValue(), item.getAttributes());
+            return Item.ofStored(name, row, time.getAsLong());
+        }
         return new Item(
                 name.layer(),
                 name.id(),

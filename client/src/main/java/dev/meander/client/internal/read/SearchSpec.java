@@ -39,6 +39,9 @@ public final class SearchSpec {
     final boolean values;
     final boolean attributes;
 
+    /** It asks for the shapes that contain its centre. */
+    private final boolean containing;
+
     private SearchSpec(
             Area area,
             Circle centre,
@@ -47,6 +50,19 @@ public final class SearchSpec {
             boolean sorted,
             boolean values,
             boolean attributes) {
+        this(area, centre, criteria, limit, sorted, values, attributes, false);
+    }
+
+    private SearchSpec(
+            Area area,
+            Circle centre,
+            Criteria criteria,
+            int limit,
+            boolean sorted,
+            boolean values,
+            boolean attributes,
+            boolean containing) {
+        this.containing = containing;
         this.area = area;
         this.centre = centre;
         this.criteria = criteria;
@@ -62,6 +78,11 @@ public final class SearchSpec {
 
     public SearchSpec nearest(int limit) {
         return new SearchSpec(area, centre, criteria, limit, true, values, attributes);
+    }
+
+    /** To be called last. */
+    SearchSpec containing() {
+        return new SearchSpec(area, centre, criteria, 0, false, values, attributes, true);
     }
 
     public SearchSpec sorted() {
@@ -108,7 +129,8 @@ public final class SearchSpec {
                         values ? item.value() : new byte[0],
                         item.version(),
                         attributes ? item.fields() : Map.of(),
-                        attributes ? item.timeLeft() : null);
+                        attributes ? item.timeLeft() : null,
+                        item.geometry());
     }
 
     /** Of one reply's rows, with what sorting them will take. */
@@ -141,6 +163,7 @@ public final class SearchSpec {
         QueryRequest.Builder request = QueryRequest.newBuilder()
                 .addAllLayers(criteria.layers)
                 .setWhere(criteria.where.toWire())
+                .setContaining(containing)
                 .setWithoutValues(!values)
                 .setWithoutAttributes(!attributes);
         return Areas.write(part, criteria.after == null ? request : request.setAfter(criteria.after.toWire()));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Backing;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.Version4Rows;
@@ -58,14 +59,16 @@ public final class Chunk {
         return new Chunk(name.layer(), new RowGroup().open(group, 0));
     }
 
+    /** As a search shows it, without any outline. */
     public static byte[] stored(ItemName name, WireItem item, boolean withValue, boolean withAttributes) {
-        return Rows.of(
+        byte[] row = Outlines.asPoint(Rows.of(
                 name,
                 item.getLat(),
                 item.getLon(),
                 item.getVersion(),
                 withValue ? item.getValue() : ByteString.EMPTY,
-                withAttributes ? item.getAttributes() : ByteString.EMPTY);
+                item.getAttributes()));
+        return withAttributes ? row : Outlines.withoutAttributes(row);
     }
 
     public static int count(List<Chunk> chunks) {

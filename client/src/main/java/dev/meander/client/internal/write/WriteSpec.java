@@ -5,7 +5,9 @@ import dev.meander.geo.Geo;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.wire.Patch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link dev.meander.client.Write} asks for, already checked. Immutable. */
@@ -21,6 +23,15 @@ public final class WriteSpec {
         RESTORE
     }
 
+    /** The layers in some shape of which the item must lie, and those in none. */
+    public record Zones(List<String> inside, List<String> outside) {
+        public static final Zones NONE = new Zones(List.of(), List.of());
+
+        public boolean isEmpty() {
+            return inside.isEmpty() && outside.isEmpty();
+        }
+    }
+
     /** What few writes have, kept apart so that the millions of an import stay small. */
     public record Extras(
             ByteString attributes,
@@ -28,31 +39,37 @@ public final class WriteSpec {
             Filter where,
             long ttlMillis,
             boolean foldable,
-            ByteString key) {
-        public static final Extras NONE = new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true, ByteString.EMPTY);
+            ByteString key,
+            Zones zones) {
+        public static final Extras NONE =
+                new Extras(ByteString.EMPTY, null, Filter.ALL, 0, true, ByteString.EMPTY, Zones.NONE);
 
         public Extras withAttributes(ByteString other) {
-            return new Extras(other, patch, where, ttlMillis, foldable, key);
+            return new Extras(other, patch, where, ttlMillis, foldable, key, zones);
         }
 
         public Extras withPatch(Patch other) {
-            return new Extras(attributes, other, where, ttlMillis, foldable, key);
+            return new Extras(attributes, other, where, ttlMillis, foldable, key, zones);
         }
 
         public Extras withWhere(Filter other) {
-            return new Extras(attributes, patch, other, ttlMillis, foldable, key);
+            return new Extras(attributes, patch, other, ttlMillis, foldable, key, zones);
         }
 
         public Extras withTtl(long millis) {
-            return new Extras(attributes, patch, where, millis, foldable, key);
+            return new Extras(attributes, patch, where, millis, foldable, key, zones);
+        }
+
+        public Extras withZones(Zones other) {
+            return new Extras(attributes, patch, where, ttlMillis, foldable, key, other);
         }
 
         public Extras unfolded() {
-            return new Extras(attributes, patch, where, ttlMillis, false, key);
+            return new Extras(attributes, patch, where, ttlMillis, false, key, zones);
         }
 
         public Extras withKey(ByteString other) {
-            return new Extras(attributes, patch, where, ttlMillis, foldable, other);
+            return new Extras(attributes, patch, where, ttlMillis, foldable, other, zones);
         }
     }
 
@@ -95,6 +112,11 @@ public final class WriteSpec {
                 + extras.key.size()
                 + extras.where.toWire().size()
                 + (extras.patch == null ? 0 : extras.patch.getAdd().size());
+    }
+
+    /** Whether it sets or removes a geometry, or has a condition on shapes. */
+    public boolean involvesShapes() {
+        return Outlines.isMarked(extras.attributes) || !extras.zones.isEmpty();
     }
 
     /** Whether it fails for want of its item, whatever its conditions. */

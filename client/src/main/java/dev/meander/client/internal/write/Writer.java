@@ -173,6 +173,8 @@ public final class Writer implements Lanes.Owner {
             }
         } else if (!pending.write.extras.key().isEmpty() && isBeforeKeys()) {
             order.fail(pending, ErrorCode.INVALID, RequestLimits.KEYS_NEED_UPGRADE);
+        } else if (pending.write.involvesShapes() && isBeforeKeys()) {
+            order.fail(pending, ErrorCode.INVALID, RequestLimits.SHAPES_NEED_UPGRADE);
         } else if (pending.tour != null) {
             tour(pending, pending.tour, route, now);
         } else {

@@ -68,6 +68,8 @@ public record KeyReceipt(long request, int flags, long version, ByteString field
         }) {
             request.putInt(part.size()).putBytes(part.asReadOnlyByteBuffer());
         }
+        write.getInsideList().forEach(layer -> request.putInt(layer.length()).putUnencodedChars(layer));
+        write.getOutsideList().forEach(layer -> request.putInt(-layer.length()).putUnencodedChars(layer));
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(VERSION)
                 .putInt((int) (name.hash() >>> Integer.SIZE))
                 .put(identity, 0, IDENTITY_BYTES - Integer.BYTES)

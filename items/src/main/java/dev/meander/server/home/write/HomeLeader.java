@@ -16,6 +16,7 @@ import dev.meander.server.home.state.LayerCuts;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.shape.TilingQueue;
 import dev.meander.wire.Cut;
 import dev.meander.wire.Failure;
 import dev.meander.wire.Write;
@@ -57,6 +58,7 @@ final class HomeLeader {
     final ExpiryClock time;
     final ReceiptRoom receipts;
     final KeyedWrites keyed;
+    final ShapeWrites shapes;
 
     private final HomeReads reads;
     private final Replica replica;
@@ -87,6 +89,7 @@ final class HomeLeader {
             HomeReads reads,
             Uptimes uptimes,
             KeyRoom keyRoom,
+            TilingQueue tilings,
             Replica replica,
             Leadership leadership) {
         this.services = services;
@@ -101,6 +104,8 @@ final class HomeLeader {
         this.inheritedIndex = leadership.lastIndex();
         this.receipts = new ReceiptRoom(state.ledger(), ground.room, services.counters());
         this.keyed = new KeyedWrites(services, this::state, keyRoom);
+        this.shapes = new ShapeWrites(
+                ground, services.map(), tilings, this::isCurrent, confirmed -> leadership.confirm(confirmed, () -> {}));
         this.log = new HomeLog(this, leadership);
         this.time = new ExpiryClock(this, uptimes, services.clusterTime());
     }

@@ -14,6 +14,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.Increments;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.TooLargeException;
 import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
@@ -74,6 +75,9 @@ final class ItemWrite implements GroundCaller.Sender {
     private boolean existed;
     private boolean departing;
     private boolean metFloor;
+
+    /** The pieces of the shapes that its change stores or discards are in place. */
+    private boolean spread;
 
     /** The request that waits to hear whether its ground can take it, or for room there, if any. */
     private @Nullable Request checking;
@@ -180,7 +184,7 @@ final class ItemWrite implements GroundCaller.Sender {
         }
         inspected = needsInspection(write) && home.state().isItem(name, row) ? row.version() : 0;
         fresh = row.equals(HomeRow.ABSENT);
-        if (inspected == 0 && isRepeat(write, row)) {
+        if (inspected == 0 && !ShapeWrites.hasZones(write) && isRepeat(write, row)) {
             log(ByteString.EMPTY);
         } else {
             check(row.cell());
@@ -195,12 +199,17 @@ final class ItemWrite implements GroundCaller.Sender {
     private static boolean needsInspection(Write write) {
         return !write.getWhere().isEmpty()
                 || !write.getPatch().getAdd().isEmpty()
+                || (ShapeWrites.hasZones(write) && write.getPatch().getKeepPosition())
                 || (write.hasPatch() && !write.getAttributes().isEmpty());
     }
 
     /** Fields are on the ground. No other write of the name can come between this look at them and the log, but a drop can. */
     private void inspect(long origin) {
         Write write = write();
+        if (ShapeWrites.hasZones(write) && (inspected != 0 || cell != HomeRow.NOWHERE)) {
+            judgeZones(origin);
+            return;
+        }
         if (inspected == 0) {
             log(ByteString.EMPTY);
             return;
@@ -216,6 +225,23 @@ final class ItemWrite implements GroundCaller.Sender {
                 .setAttributes(write.hasPatch() ? write.getAttributes() : ByteString.EMPTY)
                 .build();
         home.ground.inspect(inspection.key, ChangeRecord.of(step), inspection);
+    }
+
+    private void judgeZones(long origin) {
+        inspection = new Inspection(name.groundKey(cell == HomeRow.NOWHERE ? origin : cell));
+        home.shapes.judge(name, write(), origin, inspection::isWaiting, verdict -> {
+            inspection = null;
+            rewrite(write().toBuilder().clearInside().clearOutside().build());
+            if (verdict == null) {
+                inspect(origin);
+            } else if (verdict.getCode() == Failure.Code.CONFLICT) {
+                unmet = true;
+                objection = verdict;
+                log(ByteString.EMPTY);
+            } else {
+                refuseSoon(verdict);
+            }
+        });
     }
 
     /** A patch that adds is logged with its sums, so that its steps can be repeated. */
@@ -277,6 +303,14 @@ final class ItemWrite implements GroundCaller.Sender {
                 return;
             }
             Failure failure = refusal == null && from != null && leaves ? home.ground.admitDeparture(from) : refusal;
+            if (failure == null && home.isCurrent() && Outlines.isMarked(write().getAttributes())) {
+                home.shapes.checkCover(write(), ofCover -> {
+                    if (handedBack == earlier) {
+                        goOn(ofCover, () -> awaitRoom(to == null ? from : to));
+                    }
+                });
+                return;
+            }
             goOn(failure, () -> awaitRoom(to == null ? from : to));
         });
     }
@@ -379,7 +413,25 @@ final class ItemWrite implements GroundCaller.Sender {
         pending = logged;
         proposed = true;
         waitingNanos = home.services.loop().nanos();
-        home.ground.send(stepKey(), logged.change, this);
+        spread = false;
+        if (logged.change.hasOutline()) {
+            spreadFirst();
+        } else {
+            sendStep();
+        }
+    }
+
+    private void spreadFirst() {
+        home.shapes.spread(requireNonNull(pending).change, () -> {
+            spread = true;
+            sendStep();
+        });
+    }
+
+    private void sendStep() {
+        ChangeRecord change = requireNonNull(pending).change;
+        ChangeRecord step = departing ? change.departure() : change;
+        home.ground.send(stepKey(), spread ? step.spread() : step, this);
     }
 
     @Override
@@ -396,8 +448,9 @@ final class ItemWrite implements GroundCaller.Sender {
                 current.arrived = true;
                 departing = true;
                 home.services.counters().count(MOVES_ACROSS_RANGES);
-                home.ground.send(stepKey(), current.change.departure(), this);
+                sendStep();
             }
+            case HAS_SHAPE -> spreadFirst();
             case BELOW_FLOOR -> {
                 home.services.counters().count(FLOOR_REFUSALS);
                 home.services.clock().observe(floor + 1);

@@ -1,9 +1,11 @@
 package dev.meander.server.home.write;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Geo;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import dev.meander.protocol.Increments;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
 import dev.meander.wire.Failure;
@@ -23,7 +25,15 @@ final class WriteRules {
     static void check(Write write) {
         Geo.checkPosition(write.getLat(), write.getLon());
         if (!write.getAttributes().isEmpty()) {
-            Attributes.check(write.getAttributes().toByteArray(), write.hasPatch());
+            ByteString fields = Outlines.isMarked(write.getAttributes())
+                    ? Outlines.check(write.getValue(), write.getAttributes(), write.hasPatch())
+                    : write.getAttributes();
+            Attributes.check(fields.toByteArray(), write.hasPatch());
+        }
+        if (write.getInsideCount() + write.getOutsideCount()
+                > (write.getDelete() ? 0 : RequestLimits.MAX_ZONE_LAYERS)) {
+            throw new IllegalArgumentException("inside and outside name at most " + RequestLimits.MAX_ZONE_LAYERS
+                    + " layers, and none for a delete");
         }
         Filter.of(write.getWhere());
         if (!write.getPatch().getAdd().isEmpty()) {

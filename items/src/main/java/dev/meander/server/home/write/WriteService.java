@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import dev.meander.geo.Geometry;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Outlines;
 import dev.meander.protocol.Protocol;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.protocol.Wire;
@@ -27,6 +29,7 @@ import dev.meander.server.home.state.RowPrefetch;
 import dev.meander.server.range.Replicas;
 import dev.meander.server.range.core.Leadership;
 import dev.meander.server.range.core.Replica;
+import dev.meander.server.shape.TilingQueue;
 import dev.meander.wire.Failure;
 import dev.meander.wire.RangeDescriptor;
 import dev.meander.wire.Write;
@@ -56,6 +59,7 @@ public final class WriteService {
     private final WriteBudget room;
     private final KeyRoom keyRoom;
     private final Uptimes uptimes;
+    private final TilingQueue tilings;
     private final WriteReplies replies;
     private final Map<Long, HomeLeader> leaders = new LinkedHashMap<>();
 
@@ -65,6 +69,7 @@ public final class WriteService {
         this.replicas = replicas;
         this.replies = new WriteReplies(services, replicas::beforeFlush);
         this.uptimes = new Uptimes(services);
+        this.tilings = new TilingQueue(services.loop());
         this.room = new WriteBudget(
                 services.settings().get(Setting.WRITES_MAX_PENDING),
                 services.settings().heap());
@@ -253,7 +258,7 @@ public final class WriteService {
         if (leadership == null || home.isHeld()) {
             return null;
         }
-        leader = new HomeLeader(services, replicas, ground, reads, uptimes, keyRoom, home, leadership);
+        leader = new HomeLeader(services, replicas, ground, reads, uptimes, keyRoom, tilings, home, leadership);
         leaders.put(home.id(), leader);
         leader.proceed();
         return leader;
@@ -263,13 +268,16 @@ public final class WriteService {
         if (!ItemName.isWellFormed(write.getName())) {
             return Wire.failure(Failure.Code.INVALID, WriteRules.NAME_RULE);
         }
-        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES || write.getSerializedSize() > MAX_WRITE_BYTES) {
+        boolean marked = Outlines.isMarked(write.getAttributes());
+        int outlineBytes = marked ? Geometry.MAX_BYTES : 0;
+        if (write.getValue().size() > ItemName.MAX_VALUE_BYTES + outlineBytes
+                || write.getSerializedSize() > MAX_WRITE_BYTES + outlineBytes) {
             return Wire.failure(Failure.Code.TOO_LARGE, "a value is at most 1 MiB");
         }
         if (write.getClient() <= 0 || write.getCaller() < 0) {
             return Wire.failure(Failure.Code.INVALID, "a write needs a client id above 0");
         }
-        if ((write.getCaller() != 0 || !write.getKey().isEmpty())
+        if ((write.getCaller() != 0 || !write.getKey().isEmpty() || marked || ShapeWrites.hasZones(write))
                 && services.version().current() < Protocol.SINCE_0_7) {
             return Wire.failure(Failure.Code.NOT_SENT, "this server has yet to hear of the cluster's upgrade");
         }

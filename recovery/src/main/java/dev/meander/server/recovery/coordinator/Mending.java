@@ -95,8 +95,24 @@ final class Mending {
                 .thenCompose(_ -> leasesOver)
                 .thenCompose(_ -> finishOthers.get())
                 .thenCompose(_ -> reconciler.finishPending(homes))
-                .thenCompose(_ -> release(ground))
-                .thenCompose(_ -> release(homes));
+                .thenCompose(_ -> rebuildShapes(homes))
+                .thenCompose(held -> release(ground).thenCompose(_ -> release(held)));
+    }
+
+    /** Gives the homes that are held afterwards. */
+    private CompletableFuture<List<Span>> rebuildShapes(List<Span> held) {
+        ShapeRebuild rebuild = reconciler.shapeRebuild();
+        List<Span> all = List.of(Span.HOMES);
+        return rebuild.isNeeded().thenCompose(needed -> {
+            if (!needed) {
+                return completedFuture(held);
+            }
+            progress.accept("Holding writes, and rebuilding the index of shapes");
+            return hold(all)
+                    .thenCompose(_ -> reconciler.finishPending(all))
+                    .thenCompose(_ -> rebuild.run(Math.max(session.clock(), reconciler.highestVersion())))
+                    .thenApply(_ -> all);
+        });
     }
 
     /** The revived ground, and then these. */

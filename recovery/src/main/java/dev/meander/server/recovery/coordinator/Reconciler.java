@@ -187,6 +187,10 @@ final class Reconciler {
         return session.each(homes, pending::finish);
     }
 
+    ShapeRebuild shapeRebuild() {
+        return new ShapeRebuild(session, claims);
+    }
+
     /**
      * In rounds, each with as many rescued items as fit in memory.
      *

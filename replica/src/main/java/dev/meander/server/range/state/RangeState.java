@@ -7,6 +7,7 @@ import dev.meander.storage.Changes;
 import dev.meander.storage.Disk;
 import dev.meander.wire.Command;
 import dev.meander.wire.RangeMeta;
+import dev.meander.wire.ShapesMeta;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,22 @@ public interface RangeState {
                 .addAllErased(left.getErasedList())
                 .addAllErased(right.getErasedList())
                 .setErasedDrop(Math.max(left.getErasedDrop(), right.getErasedDrop()))
+                .mergeFrom(mergedShapes(left, right))
+                .build();
+    }
+
+    private static RangeMeta mergedShapes(RangeMeta lower, RangeMeta higher) {
+        if (!lower.hasShapes() && !higher.hasShapes()) {
+            return RangeMeta.getDefaultInstance();
+        }
+        ShapesMeta left = lower.getShapes();
+        ShapesMeta right = higher.getShapes();
+        return RangeMeta.newBuilder()
+                .setShapes(left.toBuilder()
+                        .addAllLayers(right.getLayersList())
+                        .setPiecesEnd(Math.max(left.getPiecesEnd(), right.getPiecesEnd()))
+                        .setFloor(Math.max(left.getFloor(), right.getFloor()))
+                        .setRebuilding(left.getRebuilding() || right.getRebuilding()))
                 .build();
     }
 

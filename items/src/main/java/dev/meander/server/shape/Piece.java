@@ -1,0 +1,129 @@
+package dev.meander.server.shape;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.meander.geo.Key;
+import dev.meander.geo.Tiling;
+import dev.meander.protocol.ItemName;
+import dev.meander.storage.Changes;
+import dev.meander.wire.ShapePiece;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ShapePiece} in memory. Immutable. It is stored at its first leaf, under a name that no item can have. */
+public final class Piece {
+    private static final short PREFIX = 0x00FE;
+
+    /** This object, its name, its arrays, and its entry among the names. */
+    private static final int OBJECT_BYTES = 400;
+
+    /** Its entry in the table of cells. */
+    private static final int CELL_BYTES = 96;
+
+    final ItemName name;
+    final long version;
+    final long from;
+    final long to;
+    final byte[] row;
+
+    /** Null in a tombstone. */
+    final @Nullable Tiling tiling;
+
+    final long mark;
+
+    Piece(ItemName name, long version, long from, long to, byte[] row, @Nullable Tiling tiling, long mark) {
+        this.name = name;
+        this.version = version;
+        this.from = from;
+        this.to = to;
+        this.row = row;
+        this.tiling = tiling;
+        this.mark = mark;
+    }
+
+    /** Whether a stored row of the ground is a piece. */
+    public static boolean isPiece(byte[] rowName) {
+        return rowName[0] == 0 && rowName[1] == (byte) PREFIX;
+    }
+
+    /** The first leaf that a range which starts at this key answers for. Of a pile that is split, the lowest part has the leaf. */
+    public static long leafFrom(Key key) {
+        return key.hash() == 0 ? key.cell() : key.cell() + 1;
+    }
+
+    static Piece of(ShapePiece wire, long mark) {
+        return new Piece(
+                ItemName.of(wire.getName()),
+                wire.getVersion(),
+                wire.getFrom(),
+                wire.getTo(),
+                wire.getRow().toByteArray(),
+                wire.getTiling().isEmpty()
+                        ? null
+                        : Tiling.decode(wire.getTiling().asReadOnlyByteBuffer()),
+                mark);
+    }
+
+    static Piece ofStored(byte[] value) {
+        try {
+            ShapePiece wire = ShapePiece.parseFrom(value);
+            return of(wire, wire.getMark());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored piece of a shape is malformed", e);
+        }
+    }
+
+    ShapePiece toWire() {
+        ShapePiece.Builder wire = ShapePiece.newBuilder()
+                .setName(name.toWire())
+                .setVersion(version)
+                .setFrom(from)
+                .setTo(to)
+                .setRow(UnsafeByteOperations.unsafeWrap(row))
+                .setMark(mark);
+        return (tiling == null ? wire : wire.setTiling(UnsafeByteOperations.unsafeWrap(tiling.encode()))).build();
+    }
+
+    boolean isTombstone() {
+        return tiling == null;
+    }
+
+    /** What it has of these leaves, from its first cell there to its last. Null if that is nothing. */
+    @Nullable
+    Piece clip(long start, long end) {
+        long first = Math.max(from, start);
+        long past = Math.min(to, end);
+        if (tiling != null && first < past) {
+            first = tiling.firstLeaf(first);
+            past = tiling.endLeaf(past);
+        }
+        if (first >= past) {
+            return null;
+        }
+        return first == from && past == to
+                ? this
+                : new Piece(name, version, first, past, row, tiling == null ? null : tiling.clip(first, past), mark);
+    }
+
+    long memoryBytes() {
+        return OBJECT_BYTES + row.length + (tiling == null ? 0 : tiling.bytes() + (long) CELL_BYTES * tiling.size());
+    }
+
+    void store(Changes changes) {
+        changes.putRow(new Key(from, 0), rowName(), toWire().toByteArray());
+    }
+
+    void delete(Changes changes) {
+        changes.deleteRow(new Key(from, 0), rowName());
+    }
+
+    private byte[] rowName() {
+        return ByteBuffer.allocate(Short.BYTES + 2 * Long.BYTES + 1 + name.bytes().length)
+                .putShort(PREFIX)
+                .putLong(version)
+                .putLong(to)
+                .put((byte) (isTombstone() ? 0 : 1))
+                .put(name.bytes())
+                .array();
+    }
+}

@@ -1,0 +1,130 @@
+package dev.meander.server.shape;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.meander.geo.Geo;
+import dev.meander.geo.Geometry;
+import dev.meander.geo.Key;
+import dev.meander.geo.Position;
+import dev.meander.geo.Span;
+import dev.meander.geo.Tiling;
+import dev.meander.protocol.ItemName;
+import dev.meander.protocol.Rows;
+import dev.meander.storage.Changes;
+import dev.meander.wire.RangeMeta;
+import dev.meander.wire.ShapeReply;
+import dev.meander.wire.ShapeStep;
+import dev.meander.wire.ShapesMeta;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RangeShapesTest {
+    private static final ItemName ZONE = ItemName.of("zones".getBytes(UTF_8), "z".getBytes(UTF_8));
+    private static final Tiling SQUARE = Geometry.polygon(List.of(
+                    List.of(new Position(48, 2), new Position(48, 3), new Position(49, 3), new Position(49, 2))))
+            .tiling();
+    private static final Position ONE = new Position(48.1, 2.1);
+    private static final Position OTHER = new Position(48.9, 2.9);
+    private static final Position LOW = leaf(ONE) < leaf(OTHER) ? ONE : OTHER;
+    private static final Position HIGH = leaf(ONE) < leaf(OTHER) ? OTHER : ONE;
+    private static final long END = Key.FIRST_HOME.cell();
+
+    private final RangeShapes range = new RangeShapes(ShapesMeta.getDefaultInstance());
+    private final Changes changes = new Changes();
+    private long notesFloor;
+
+    @Test
+    void aPieceReplacesAnOlderOneOnlyWithinItsOwnLeaves() {
+        put(piece(10, 0, END), 0);
+        put(piece(20, 0, leaf(HIGH)), 0);
+
+        assertThat(versionsAt(range, LOW)).containsExactly(20L);
+        assertThat(versionsAt(range, HIGH)).containsExactly(10L);
+    }
+
+    @Test
+    void tombstonesRemoveOlderPiecesAndSpareThoseOfTheirOwnChange() {
+        put(piece(10, 0, END), 0);
+        put(piece(20, 0, leaf(HIGH)), 0);
+        put(tombstone(20), 0);
+
+        assertThat(versionsAt(range, LOW)).containsExactly(20L);
+        assertThat(versionsAt(range, HIGH)).isEmpty();
+    }
+
+    @Test
+    void aLatePieceIsStoppedByATombstoneAndThenByTheFloor() {
+        put(tombstone(20), 0);
+        assertThat(put(piece(10, 0, END), 0).getTicket()).isZero();
+        assertThat(versionsAt(range, LOW)).isEmpty();
+
+        range.forget(1, changes);
+        assertThat(range.table().isEmpty()).isTrue();
+        assertThat(put(piece(10, 0, END), 0).getTicket()).isPositive();
+        assertThat(versionsAt(range, LOW)).isEmpty();
+    }
+
+    @Test
+    void aTicketAdmitsASlowPieceUntilATombstoneIsForgotten() {
+        notesFloor = 100;
+        long ticket = put(piece(10, 0, END), 0).getTicket();
+        put(piece(10, 0, END), ticket);
+        assertThat(versionsAt(range, LOW)).containsExactly(10L);
+
+        put(tombstone(20), 0);
+        range.forget(1, changes);
+        put(piece(10, 0, END), ticket);
+        assertThat(versionsAt(range, LOW)).isEmpty();
+    }
+
+    @Test
+    void aDropVoidsATicketThoughItsCutIsBelowTheFloor() {
+        notesFloor = 100;
+        long ticket = put(piece(10, 0, END), 0).getTicket();
+        put(piece(10, 0, END), ticket);
+
+        range.erase("zones", 50, false, changes);
+        put(piece(10, 0, END), ticket);
+        assertThat(versionsAt(range, LOW)).isEmpty();
+    }
+
+    @Test
+    void eachPartOfASplitAnswersForItsOwnLeaves() {
+        put(piece(10, 0, END), 0);
+        RangeShapes higher =
+                new RangeShapes(range.describe(RangeMeta.newBuilder()).getShapes());
+        range.splitOff(new Key(leaf(HIGH), 0), higher, changes);
+
+        assertThat(versionsAt(range, LOW)).containsExactly(10L);
+        assertThat(versionsAt(range, HIGH)).isEmpty();
+        assertThat(versionsAt(higher, HIGH)).containsExactly(10L);
+    }
+
+    private ShapeReply put(Piece piece, long ticket) {
+        ShapeStep step =
+                ShapeStep.newBuilder().setPut(piece.toWire()).setTicket(ticket).build();
+        return range.put(step, Span.GROUND, notesFloor, 1, false, changes);
+    }
+
+    private static Piece piece(long version, long from, long to) {
+        byte[] row = Rows.of(ZONE, 48.5, 2.5, version, ByteString.EMPTY);
+        return requireNonNull(new Piece(ZONE, version, 0, END, row, SQUARE, 0).clip(from, to));
+    }
+
+    private static Piece tombstone(long version) {
+        return new Piece(ZONE, version, 0, END, new byte[0], null, 0);
+    }
+
+    private static List<Long> versionsAt(RangeShapes shapes, Position place) {
+        return shapes.table().containing(new Tiling.Probe(place.lat(), place.lon()), _ -> true).stream()
+                .map(piece -> piece.version)
+                .toList();
+    }
+
+    private static long leaf(Position place) {
+        return Geo.cell(place.lat(), place.lon());
+    }
+}
