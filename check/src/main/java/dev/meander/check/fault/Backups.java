@@ -1,5 +1,7 @@
 package dev.meander.check.fault;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.time.Instant;
 import static dev.meander.check.history.Promise.DURABLE;
 
 import dev.meander.check.history.Recorder;
@@ -14,7 +16,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Takes one backup after another beside the load and the faults. Each is restored into a spare cluster, and what that
- * then holds is recorded as one read of the first, which lasted as long as the backup.
+ * then holds is recorded as one read of the first, which lasted as long as the backup. After each comes a restore from an archive, which is a read of the two seconds around its time.
  */
 public final class Backups implements AutoCloseable {
     /** The exit codes with which the two commands refuse to do again what they have finished. */
@@ -27,44 +29,61 @@ public final class Backups implements AutoCloseable {
     private final Clients clients;
     private final LocalCluster spare;
     private final Crew crew;
-    private int taken;
+    private final Archives archives;
+private int taken;
 
     public Backups(Rig rig, Recorder recorder, Clients clients, long seed) {
         this.rig = rig;
         this.recorder = recorder;
         this.clients = clients;
         spare = rig.startSpare();
-        crew = new Crew(seed);
+        crew = new Crew(seed); archives = new Archives(rig.cluster);
     }
 
-    public void start() {
-        crew.repeat(0.3, this::takeAndRestore);
-    }
+    /** @param rightClocks whether no fault will touch a wall clock, without which a restore's time means nothing */
+public void start(boolean rightClocks) {
+ crew.repeat(0.3, random -> {
+   takeAndRestore(random);
+   if (rightClocks) { archives.anyRecentTime(random).ifPresent(time -> restoreTo(time, random)); }
+ });
+ if (rightClocks) {
+   crew.repeat(1, random -> recorder.expect(DURABLE, "an archive ran until it was killed", archives.runForAWhile(random), "see " + rig.cluster.log("archive")));
+ }
+}
+
+private void restoreTo(Instant time, RandomGenerator random) {
+ long then = recorder.now() - Duration.between(time, Instant.now()).toNanos();
+ Tasks.sleep(Archives.SLACK);
+ restore(then - Archives.SLACK.toNanos(), then + Archives.SLACK.toNanos(), random, archives.folder.toString(), "--as-of=" + time);
+}
 
     private void takeAndRestore(RandomGenerator random) {
         Path folder = rig.cluster.dir().resolveSibling("backup-" + taken++);
         long start = recorder.now();
-        if (!complete(rig.cluster, "backup", folder, FOLDER_TAKEN, random)) {
+        if (!complete(rig.cluster, "backup", FOLDER_TAKEN, random, folder.toString())) {
             return;
         }
-        long end = recorder.now();
-        try (MeanderClient client = spare.connect()) {
-            if (complete(spare, "restore", folder, NOT_EMPTY, random)) {
-                clients.readRestored(client, start, end);
-                Folders.delete(folder);
-            }
-            client.layers().keySet().forEach(client::dropLayer);
-        }
-    }
+        if (restore(start, recorder.now(), random, folder.toString())) { Folders.delete(folder); }
+}
+
+@CanIgnoreReturnValue
+private boolean restore(long start, long end, RandomGenerator random, String... arguments) {
+ try (MeanderClient client = spare.connect()) {
+   boolean done = complete(spare, "restore", NOT_EMPTY, random, arguments);
+   if (done) { clients.readRestored(client, start, end); }
+   client.layers().keySet().forEach(client::dropLayer);
+   return done;
+ }
+}
 
     /** Runs the command until it has finished. Half the time its first run is killed, so that the next resumes. */
-    private boolean complete(LocalCluster cluster, String command, Path folder, int finished, RandomGenerator random) {
+    private boolean complete(LocalCluster cluster, String command, int finished, RandomGenerator random, String... arguments) {
         boolean killed = random.nextBoolean();
         if (killed) {
-            Commands.run(cluster, Duration.ofMillis(random.nextInt(500, 3000)), command, folder.toString());
+            Commands.run(cluster, Duration.ofMillis(random.nextInt(500, 3000)), command, arguments);
         }
         boolean done = Tasks.eventually(() -> {
-            int code = Commands.run(cluster, Tasks.PATIENCE, command, folder.toString());
+            int code = Commands.run(cluster, Tasks.PATIENCE, command, arguments);
             return code == 0 || (killed && code == finished);
         });
         return recorder.expect(DURABLE, "a " + command + " finished", done, "see " + cluster.log(command));

@@ -16,18 +16,23 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code meander} against a cluster, as an operator would. Each command has a log among the cluster's. */
 final class Commands {
-    private Commands() {}
+    /** The exit code after SIGKILL. */
+static final int KILLED = 137;
+
+private Commands() {}
 
     /** What a command that must succeed prints. */
     static JsonNode report(LocalCluster cluster, String command, String... arguments) {
-        if (run(cluster, Tasks.PATIENCE, command, arguments) != 0) {
+        if (run(cluster, Tasks.PATIENCE, Redirect.to(printed(cluster, command).toFile()), command, arguments) != 0) {
             throw new LaunchException("meander " + command + " failed; see " + cluster.log(command));
         }
         return new JsonMapper().readTree(printed(cluster, command));
     }
 
     /** Gives the exit code. A command that outlasts the limit is killed. */
-    static int run(LocalCluster cluster, Duration limit, String command, String... arguments) {
+    static int run(LocalCluster cluster, Duration limit, String command, String... arguments) { return run(cluster, limit, Redirect.DISCARD, command, arguments); }
+
+private static int run(LocalCluster cluster, Duration limit, Redirect output, String command, String... arguments) {
         List<String> line = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
@@ -42,7 +47,7 @@ final class Commands {
         try {
             Process process = new ProcessBuilder(line)
                     .redirectError(Redirect.appendTo(cluster.log(command).toFile()))
-                    .redirectOutput(printed(cluster, command).toFile())
+                    .redirectOutput(output)
                     .start();
             Tasks.within(limit, () -> !process.isAlive());
             return process.destroyForcibly().onExit().join().exitValue();
