@@ -153,7 +153,7 @@ public final class Archive {
 
     /**
      * @param layer null for all
-     * @param scratch gets a folder with about as many bytes as are restored
+     * @param scratch gets a file with about as many bytes as are restored
      * @throws IllegalArgumentException if it does not have that time
      */
     public Moment at(Instant time, @Nullable String layer, Path scratch) {

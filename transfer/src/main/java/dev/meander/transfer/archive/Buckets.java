@@ -1,98 +1,98 @@
 package dev.meander.transfer.archive;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.google.common.io.ByteStreams;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import dev.meander.protocol.HistoryRecord;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Records sorted into scratch files, so that all those of one item are in one, and each fits in memory. One thread fills it. */
+/**
+ * Records sorted into buckets, as chunks of one scratch file. That has no name while it is open, so a restore that is killed leaves nothing
+ * behind. One thread fills it, and then any may read.
+ */
 final class Buckets implements Closeable {
-    private static final int MIN_BUFFER_BYTES = 4 << 10;
-    private static final int MAX_BUFFER_BYTES = 256 << 10;
+    private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-    private final Path dir;
-    private final int bufferBytes;
-    private final byte[] @Nullable [] buffers;
-    private final int[] lengths;
+    private record Chunk(long at, int length) {}
 
-    Buckets(Path dir, int count, long memoryBytes) {
-        this.dir = dir;
-        this.bufferBytes = Math.clamp(memoryBytes / count, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        this.buffers = new byte[count][];
-        this.lengths = new int[count];
+    private static final class Bucket {
+        final List<Chunk> chunks = new ArrayList<>(0);
+        byte[] filling = {};
+        int length;
     }
 
-    void add(int bucket, HistoryRecord record) {
-        if (lengths[bucket] + record.length() > bufferBytes) {
+    private final Path dir;
+    private final FileChannel file;
+    private final int chunkBytes;
+    private final List<Bucket> buckets;
+    private long end;
+
+    Buckets(Path dir, int count, long memoryBytes) throws IOException {
+        this.dir = dir;
+        this.file = FileChannel.open(Files.createTempFile(dir, "meander-restore-", ""), READ, WRITE, DELETE_ON_CLOSE);
+        this.chunkBytes = Math.clamp(memoryBytes / count, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        this.buckets = Stream.generate(Bucket::new).limit(count).toList();
+    }
+
+    void add(int number, HistoryRecord record) {
+        Bucket bucket = buckets.get(number);
+        if (bucket.length + record.length() > bucket.filling.length) {
             flush(bucket);
+            bucket.filling = new byte[Math.max(chunkBytes, record.length())];
         }
-        if (buffers[bucket] == null) {
-            buffers[bucket] = new byte[Math.max(bufferBytes, record.length())];
-        }
-        record.copyTo(buffers[bucket], lengths[bucket]);
-        lengths[bucket] += record.length();
+        record.copyTo(bucket.filling, bucket.length);
+        bucket.length += record.length();
     }
 
     /** After the last record. */
     void flush() {
-        IntStream.range(0, lengths.length).forEach(this::flush);
+        buckets.forEach(this::flush);
     }
 
-    private void flush(int bucket) {
-        if (lengths[bucket] == 0) {
-            return;
-        }
-        try (OutputStream out = Files.newOutputStream(file(bucket), CREATE, WRITE, APPEND)) {
-            out.write(buffers[bucket], 0, lengths[bucket]);
+    private void flush(Bucket bucket) {
+        try {
+            Channels.newOutputStream(file).write(bucket.filling, 0, bucket.length);
         } catch (IOException e) {
-            throw new UncheckedIOException(
-                    new IOException("cannot keep scratch files in " + dir + "; see --scratch: " + e.getMessage(), e));
+            throw new UncheckedIOException(new IOException("cannot sort the records in " + dir + "; name another folder with --scratch: " + e.getMessage(), e));
         }
-        lengths[bucket] = 0;
-        buffers[bucket] = null;
+        bucket.chunks.add(new Chunk(end, bucket.length));
+        end += bucket.length;
+        bucket.filling = new byte[0];
+        bucket.length = 0;
     }
 
-    /** One at a time, since a busy item may have more records than memory holds. */
-    void read(int bucket, Consumer<HistoryRecord> sink) throws IOException {
-        if (Files.notExists(file(bucket))) {
-            return;
-        }
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file(bucket)), MAX_BUFFER_BYTES)) {
-            for (byte[] length = in.readNBytes(Integer.BYTES);
-                    length.length > 0;
-                    length = in.readNBytes(Integer.BYTES)) {
-                byte[] record = Arrays.copyOf(
-                        length, ByteBuffer.wrap(length).order(LITTLE_ENDIAN).getInt());
-                ByteStreams.readFully(in, record, length.length, record.length - length.length);
-                sink.accept(new HistoryRecord(record, 0));
+    /** Each is a copy, since a busy item may have more records than memory holds. */
+    void read(int number, Consumer<HistoryRecord> sink) throws IOException {
+        for (Chunk chunk : buckets.get(number).chunks) {
+            ByteBuffer bytes = ByteBuffer.allocate(chunk.length);
+            while (bytes.hasRemaining()) {
+                if (file.read(bytes, chunk.at + bytes.position()) < 0) {
+                    throw new EOFException("the scratch file in " + dir + " has been cut");
+                }
+            }
+            for (HistoryRecord record : HistoryRecord.listOf(bytes.array())) {
+                byte[] copy = new byte[record.length()];
+                record.copyTo(copy, 0);
+                sink.accept(new HistoryRecord(copy, 0));
             }
         }
     }
 
-    private Path file(int bucket) {
-        return dir.resolve(Integer.toString(bucket));
-    }
-
     @Override
     public void close() throws IOException {
-        MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+        file.close();
     }
 }

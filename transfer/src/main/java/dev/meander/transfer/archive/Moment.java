@@ -80,7 +80,7 @@ public final class Moment implements Source, Closeable {
     public void prepare(IntPredicate wanted) throws IOException {
         int count = parts * bucketsPerPart;
         Buckets sorted = new Buckets(
-                Files.createTempDirectory(scratch, "meander-restore-"),
+                scratch,
                 count,
                 Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;
