@@ -24,7 +24,7 @@ public record SealedJson(String member, String what, int newestFormat) {
         return seal(JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(body));
     }
 
-    /** @throws IllegalArgumentException if it is damaged, or of a later release */
+    /** Throws {@link IllegalArgumentException} if it is damaged, or of a later release. */
     public <T extends Record> T read(Path file, Class<T> type) throws IOException {
         byte[] bytes = Files.size(file) > MAX_BYTES ? new byte[0] : Files.readAllBytes(file);
         int start = seal(new byte[0]).length - END.length;

@@ -341,10 +341,8 @@ public final class GroundState implements RangeState {
         return absent.isEmpty();
     }
 
-    /** All ranges share the log of the history. */
     @Override
-    public boolean isSelfContained() {
-        return resident() && opening.isEmpty() && !counting && history.layers() == 0;
+public boolean isSelfContained() { return resident() && opening.isEmpty() && !counting;
     }
 
     /** A patch that leads out of the range is answered with the whole item. */

@@ -78,7 +78,7 @@ public final class Archive {
         return archive;
     }
 
-    /** @throws IllegalArgumentException if no time can be restored yet */
+    /** Throws {@link IllegalArgumentException} if no time can be restored yet. */
     public Instant latest() {
         List<Period> periods = periods();
         checkArgument(!periods.isEmpty(), "%s has no whole base yet, so no time can be restored", dir);
@@ -89,7 +89,7 @@ public final class Archive {
         return sharesIn(dir) > 0 || Files.isDirectory(dir.resolve(Catalog.CHANGES));
     }
 
-    /** @throws IllegalArgumentException if the folder holds anything else, or another process is writing that share */
+    /** Throws {@link IllegalArgumentException} if the folder holds anything else, or another process is writing that share. */
     public static ShareFolder write(Path dir, Share share) throws IOException {
         int count = sharesIn(dir);
         if (count != 0 && count != share.of()) {
@@ -152,6 +152,8 @@ public final class Archive {
     }
 
     /**
+     * The items of that time.
+     *
      * @param layer null for all
      * @param scratch gets a file with about as many bytes as are restored
      * @throws IllegalArgumentException if it does not have that time

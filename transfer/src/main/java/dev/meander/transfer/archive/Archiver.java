@@ -26,6 +26,8 @@ public final class Archiver implements StreamReader.Sink {
     private static final long CLOCK_STEP_MILLIS = 500;
 
     /**
+     * When bases are made and deleted.
+     *
      * @param baseEvery from the end of one base to the start of the next
      * @param keep how far back times can be restored, at least
      */

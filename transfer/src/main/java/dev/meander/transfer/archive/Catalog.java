@@ -39,6 +39,8 @@ public record Catalog(
     private static final int MAX_DROPS = 32;
 
     /**
+     * The end of the changes.
+     *
      * @param cursor null before a chain has begun
      * @param time the causal time of the last cursor
      * @param untilMillis the chain has every change that was acknowledged before this

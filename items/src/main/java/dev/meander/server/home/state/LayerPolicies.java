@@ -1,5 +1,6 @@
 package dev.meander.server.home.state;
 
+import java.util.NavigableSet;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
 import dev.meander.wire.PolicyReply;
@@ -18,7 +19,7 @@ public final class LayerPolicies {
     /** They are saved with every checkpoint of the home. */
     public static final int MAX_PROTECTED = 1024;
 
-    private final SortedSet<String> protectedLayers;
+    private final NavigableSet<String> protectedLayers;
     private long revision;
 
     LayerPolicies(RangeMeta meta) {

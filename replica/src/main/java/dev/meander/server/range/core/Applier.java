@@ -1,5 +1,6 @@
 package dev.meander.server.range.core;
 
+import dev.meander.server.range.history.RangeHistory;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -243,6 +244,7 @@ final class Applier {
         Writes(@Nullable Command prepared, boolean exclusive, long nowNanos) {
             this.exclusive = exclusive;
             this.queuedNanos = nowNanos;
+if (replica.kind() == RangeKind.GROUND) { state.history().holdBack(); }
             long last = prepared == null ? raft.commit() : applied + 1;
             int count = 0;
             while (applied + count < last && bytes < MAX_JOB_BYTES) {
@@ -288,7 +290,7 @@ final class Applier {
                 }
                 Command command = command(done);
                 if ((!command.hasSteps() && !command.hasHome())
-                        || (command.hasHistory() && !exclusive)
+                        || (!exclusive && RangeHistory.changesLayers(command.getHistory()))
                         || changes.bytes() > mostBytes
                         || state.mayHaveLargeResult(command)) {
                     return;
@@ -309,6 +311,7 @@ final class Applier {
         @Override
         public void finish() {
             task = null;
+if (replica.kind() == RangeKind.GROUND) { state.history().release(); }
             for (int i = 0; i < done; i++) {
                 applied++;
                 store.changed(replica);

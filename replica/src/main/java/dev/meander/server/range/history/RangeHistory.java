@@ -1,5 +1,6 @@
 package dev.meander.server.range.history;
 
+import org.jspecify.annotations.Nullable;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
@@ -44,6 +45,9 @@ public final class RangeHistory {
     private long wallMicros;
     private boolean thorough;
     private boolean mending;
+
+/** Unless null: the records that wait for {@link #release}. */
+private @Nullable List<HistoryRecord> heldBack;
 
     public RangeHistory(HistoryState saved, Log log) {
         this.log = log;
@@ -154,7 +158,22 @@ public final class RangeHistory {
         }
     }
 
-    /** Before each entry is applied. */
+    /** On the loop, before another thread applies entries. All ranges share the log, which the loop reads meanwhile. */
+public void holdBack() { heldBack = layers == 0 ? null : new ArrayList<>(); }
+
+/** On the loop, before those entries count as applied. */
+public void release() {
+ if (heldBack != null) { heldBack.forEach(log::append); heldBack = null; }
+}
+
+/** Whether its entry may start or stop the recording of a layer, which the loop must see at once. */
+public static boolean changesLayers(HistoryMark mark) { return (mark.getStart() | mark.getStop()) != 0; }
+
+private void append(HistoryRecord record) {
+ if (heldBack == null) { log.append(record); } else { heldBack.add(record); }
+}
+
+/** Before each entry is applied. */
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
         wallMicros = mark.getWallUs();
@@ -164,7 +183,7 @@ public final class RangeHistory {
         long broken = mending ? layers | next : layers ^ next;
         layers = next;
         if (broken != 0) {
-            log.append(HistoryRecord.breakOf(nextTime(), span, broken));
+            append(HistoryRecord.breakOf(nextTime(), span, broken));
         }
         if (mark.getMilestone()) {
             lastMilestone = endSilence(Math.max(entryTime, lastEntry() + 1));
@@ -179,20 +198,20 @@ public final class RangeHistory {
     public void arrived(ItemName name, ChangeRecord step) {
         if (records(name)) {
             long origin = step.isFresh() ? HistoryRecord.NO_ORIGIN : step.hasOrigin() ? step.origin() : step.cell();
-            log.append(HistoryRecord.put(nextTime(), step.cell(), name, step.row(), origin, wallMicros));
+            append(HistoryRecord.put(nextTime(), step.cell(), name, step.row(), origin, wallMicros));
         }
     }
 
     /** The step has taken this row from the cell, or replaced it there. */
     public void removed(ItemName name, ChangeRecord step, long cell, byte[] row) {
         if (records(name)) {
-            log.append(HistoryRecord.removal(nextTime(), cell, name, row, step, wallMicros));
+            append(HistoryRecord.removal(nextTime(), cell, name, row, step, wallMicros));
         }
     }
 
     /** A drop takes this row, of a layer that it {@link #records}. All replicas must take them in one order. */
     public void erased(ItemName name, long cut, long cell, byte[] row) {
-        log.append(HistoryRecord.erasure(nextTime(), cell, name, row, cut, wallMicros));
+        append(HistoryRecord.erasure(nextTime(), cell, name, row, cut, wallMicros));
     }
 
     /**
@@ -204,7 +223,7 @@ public final class RangeHistory {
         String layer = step.getDrop().getLayer();
         long bit = HistoryRecord.layerBits(List.of(layer));
         if ((layers & bit) != 0 && (foundItems || (isNew && thorough))) {
-            log.append(
+            append(
                     step.getRun() == 0
                             ? HistoryRecord.breakOf(nextTime(), span, bit)
                             : HistoryRecord.drop(nextTime(), span, layer, step.getVersion(), foundItems, wallMicros));
