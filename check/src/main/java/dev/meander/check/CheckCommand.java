@@ -84,7 +84,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--cold", description = "Beside the load, keep small items of three times the servers' memory.")
     private boolean cold;
 
-    @Option(names = "--backups", description = "Beside the load, take backups and keep an archive, and check what a restore of each gives.")
+    @Option(
+            names = "--backups",
+            description = "Beside the load, take backups and keep an archive, and check what a restore of each gives.")
     private boolean backingUp;
 
     @Option(names = "--rate", paramLabel = "N", description = "About this many calls or rows a second. Default: 1000.")

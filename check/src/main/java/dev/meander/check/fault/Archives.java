@@ -1,17 +1,15 @@
 package dev.meander.check.fault;
 
-import java.nio.file.Files;
-import tools.jackson.databind.JsonNode;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import dev.meander.launch.LocalCluster;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
 import dev.meander.check.load.Tasks;
-import java.io.UncheckedIOException;
+import dev.meander.launch.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
 /** Keeps an archive of the cluster, whose process is killed every few seconds, and picks times to restore from it. */
 final class Archives {
     /** What a restore promises. */
@@ -31,18 +29,31 @@ final class Archives {
 
     /** Gives whether it has run until it was killed. */
     boolean runForAWhile(RandomGenerator random) {
-        int code = Commands.run(cluster, Duration.ofMillis(random.nextInt(1000, 15_000)), "archive", folder.toString(), "--base-every=20s", "--keep=10m");
+        int code = Commands.run(
+                cluster,
+                Duration.ofMillis(random.nextInt(1000, 15_000)),
+                "archive",
+                folder.toString(),
+                "--base-every=20s",
+                "--keep=10m");
         Tasks.sleep(Duration.ofMillis(random.nextInt(4000)));
         return code == Commands.KILLED;
     }
 
     /** Empty while it has no whole base. */
     Optional<Instant> anyRecentTime(RandomGenerator random) {
-if (Files.notExists(folder.resolve("archive.json"))) { return Optional.empty(); }
-JsonNode shown = Commands.report(cluster, "archive", folder.toString(), "--show");
-if (shown.get("until").isNull()) { return Optional.empty(); }
-Instant until = Instant.parse(shown.get("until").asString());
-long millis = Math.min(RECENT.toMillis(), Duration.between(Instant.parse(shown.get("from").asString()), until).toMillis());
-return Optional.of(until.minusMillis(random.nextLong(millis + 1)));
-}
+        if (Files.notExists(folder.resolve("archive.json"))) {
+            return Optional.empty();
+        }
+        JsonNode shown = Commands.report(cluster, "archive", folder.toString(), "--show");
+        if (shown.get("until").isNull()) {
+            return Optional.empty();
+        }
+        Instant until = Instant.parse(shown.get("until").asString());
+        long millis = Math.min(
+                RECENT.toMillis(),
+                Duration.between(Instant.parse(shown.get("from").asString()), until)
+                        .toMillis());
+        return Optional.of(until.minusMillis(random.nextLong(millis + 1)));
+    }
 }

@@ -1,9 +1,8 @@
 package dev.meander.check.fault;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.time.Instant;
 import static dev.meander.check.history.Promise.DURABLE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.check.history.Recorder;
 import dev.meander.check.load.Clients;
 import dev.meander.check.load.Crew;
@@ -12,6 +11,7 @@ import dev.meander.client.MeanderClient;
 import dev.meander.launch.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.random.RandomGenerator;
 
 /**
@@ -30,32 +30,46 @@ public final class Backups implements AutoCloseable {
     private final LocalCluster spare;
     private final Crew crew;
     private final Archives archives;
-private int taken;
+    private int taken;
 
     public Backups(Rig rig, Recorder recorder, Clients clients, long seed) {
         this.rig = rig;
         this.recorder = recorder;
         this.clients = clients;
         spare = rig.startSpare();
-        crew = new Crew(seed); archives = new Archives(rig.cluster);
+        crew = new Crew(seed);
+        archives = new Archives(rig.cluster);
     }
 
     /** @param rightClocks whether no fault will touch a wall clock, without which a restore's time means nothing */
-public void start(boolean rightClocks) {
- crew.repeat(0.3, random -> {
-   takeAndRestore(random);
-   if (rightClocks) { archives.anyRecentTime(random).ifPresent(time -> restoreTo(time, random)); }
- });
- if (rightClocks) {
-   crew.repeat(1, random -> recorder.expect(DURABLE, "an archive ran until it was killed", archives.runForAWhile(random), "see " + rig.cluster.log("archive")));
- }
-}
+    public void start(boolean rightClocks) {
+        crew.repeat(0.3, random -> {
+            takeAndRestore(random);
+            if (rightClocks) {
+                archives.anyRecentTime(random).ifPresent(time -> restoreTo(time, random));
+            }
+        });
+        if (rightClocks) {
+            crew.repeat(
+                    1,
+                    random -> recorder.expect(
+                            DURABLE,
+                            "an archive ran until it was killed",
+                            archives.runForAWhile(random),
+                            "see " + rig.cluster.log("archive")));
+        }
+    }
 
-private void restoreTo(Instant time, RandomGenerator random) {
- long then = recorder.now() - Duration.between(time, Instant.now()).toNanos();
- Tasks.sleep(Archives.SLACK);
- restore(then - Archives.SLACK.toNanos(), then + Archives.SLACK.toNanos(), random, archives.folder.toString(), "--as-of=" + time);
-}
+    private void restoreTo(Instant time, RandomGenerator random) {
+        long then = recorder.now() - Duration.between(time, Instant.now()).toNanos();
+        Tasks.sleep(Archives.SLACK);
+        restore(
+                then - Archives.SLACK.toNanos(),
+                then + Archives.SLACK.toNanos(),
+                random,
+                archives.folder.toString(),
+                "--as-of=" + time);
+    }
 
     private void takeAndRestore(RandomGenerator random) {
         Path folder = rig.cluster.dir().resolveSibling("backup-" + taken++);
@@ -63,21 +77,26 @@ private void restoreTo(Instant time, RandomGenerator random) {
         if (!complete(rig.cluster, "backup", FOLDER_TAKEN, random, folder.toString())) {
             return;
         }
-        if (restore(start, recorder.now(), random, folder.toString())) { Folders.delete(folder); }
-}
+        if (restore(start, recorder.now(), random, folder.toString())) {
+            Folders.delete(folder);
+        }
+    }
 
-@CanIgnoreReturnValue
-private boolean restore(long start, long end, RandomGenerator random, String... arguments) {
- try (MeanderClient client = spare.connect()) {
-   boolean done = complete(spare, "restore", NOT_EMPTY, random, arguments);
-   if (done) { clients.readRestored(client, start, end); }
-   client.layers().keySet().forEach(client::dropLayer);
-   return done;
- }
-}
+    @CanIgnoreReturnValue
+    private boolean restore(long start, long end, RandomGenerator random, String... arguments) {
+        try (MeanderClient client = spare.connect()) {
+            boolean done = complete(spare, "restore", NOT_EMPTY, random, arguments);
+            if (done) {
+                clients.readRestored(client, start, end);
+            }
+            client.layers().keySet().forEach(client::dropLayer);
+            return done;
+        }
+    }
 
     /** Runs the command until it has finished. Half the time its first run is killed, so that the next resumes. */
-    private boolean complete(LocalCluster cluster, String command, int finished, RandomGenerator random, String... arguments) {
+    private boolean complete(
+            LocalCluster cluster, String command, int finished, RandomGenerator random, String... arguments) {
         boolean killed = random.nextBoolean();
         if (killed) {
             Commands.run(cluster, Duration.ofMillis(random.nextInt(500, 3000)), command, arguments);

@@ -17,9 +17,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Runs {@code meander} against a cluster, as an operator would. Each command has a log among the cluster's. */
 final class Commands {
     /** The exit code after SIGKILL. */
-static final int KILLED = 137;
+    static final int KILLED = 137;
 
-private Commands() {}
+    private Commands() {}
 
     /** What a command that must succeed prints. */
     static JsonNode report(LocalCluster cluster, String command, String... arguments) {
@@ -30,9 +30,11 @@ private Commands() {}
     }
 
     /** Gives the exit code. A command that outlasts the limit is killed. */
-    static int run(LocalCluster cluster, Duration limit, String command, String... arguments) { return run(cluster, limit, Redirect.DISCARD, command, arguments); }
+    static int run(LocalCluster cluster, Duration limit, String command, String... arguments) {
+        return run(cluster, limit, Redirect.DISCARD, command, arguments);
+    }
 
-private static int run(LocalCluster cluster, Duration limit, Redirect output, String command, String... arguments) {
+    private static int run(LocalCluster cluster, Duration limit, Redirect output, String command, String... arguments) {
         List<String> line = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",

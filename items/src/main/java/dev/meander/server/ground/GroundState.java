@@ -342,7 +342,8 @@ public final class GroundState implements RangeState {
     }
 
     @Override
-public boolean isSelfContained() { return resident() && opening.isEmpty() && !counting;
+    public boolean isSelfContained() {
+        return resident() && opening.isEmpty() && !counting;
     }
 
     /** A patch that leads out of the range is answered with the whole item. */

@@ -3,6 +3,7 @@ package dev.meander.transfer.archive;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.meander.protocol.HistoryRecord;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -66,7 +67,9 @@ final class Buckets implements Closeable {
         try {
             Channels.newOutputStream(file).write(bucket.filling, 0, bucket.length);
         } catch (IOException e) {
-            throw new UncheckedIOException(new IOException("cannot sort the records in " + dir + "; name another folder with --scratch: " + e.getMessage(), e));
+            throw new UncheckedIOException(new IOException(
+                    "cannot sort the records in " + dir + "; name another folder with --scratch: " + e.getMessage(),
+                    e));
         }
         bucket.chunks.add(new Chunk(end, bucket.length));
         end += bucket.length;

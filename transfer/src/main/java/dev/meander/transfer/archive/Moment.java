@@ -13,7 +13,6 @@ import dev.meander.transfer.Row;
 import dev.meander.transfer.backup.Source;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -79,10 +78,7 @@ public final class Moment implements Source, Closeable {
     @Override
     public void prepare(IntPredicate wanted) throws IOException {
         int count = parts * bucketsPerPart;
-        Buckets sorted = new Buckets(
-                scratch,
-                count,
-                Runtime.getRuntime().maxMemory() / 4);
+        Buckets sorted = new Buckets(scratch, count, Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;
         byte[] only = LayerNames.prefix(layer == null ? LayerNames.RESTORE : layer);
         Consumer<HistoryRecord> sort = record -> {

@@ -219,9 +219,11 @@ final class HistoryRound extends Operation {
 
     private void refused(Ask ask, Message reply) {
         Failure failure = Peers.failureOf(reply);
-        // The client's other feeds may have filled the link, as when one large value goes to many. And among hundreds of servers one is always busy.
-boolean busy = failure.getCause().equals(Wire.LINK_FULL) || (scope.isPatient() && failure.getCode() == Failure.Code.OVERLOADED);
-if (busy && nanosLeft() > WATCH_NANOS) {
+        // The client's other feeds may have filled the link, as when one large value goes to many. And among hundreds
+        // of servers one is always busy.
+        boolean busy = failure.getCause().equals(Wire.LINK_FULL)
+                || (scope.isPatient() && failure.getCode() == Failure.Code.OVERLOADED);
+        if (busy && nanosLeft() > WATCH_NANOS) {
             retryNanos = resting.isEmpty() ? backOff() : retryNanos;
             resting.addAll(ask.parts);
             wakeBy(retryNanos);

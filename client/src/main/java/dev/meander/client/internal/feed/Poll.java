@@ -79,8 +79,12 @@ public final class Poll {
         if (feed.area() != null) {
             throw Checks.invalid("a feed of records has no area");
         }
-        BiConsumer<Scope, Consumer<RecordPage>> call = of(feed, cursor, snapshot, limit, wait, PageBuilder.Form.RECORDS, (poll, more) -> poll.records());
-return (scope, done) -> { scope.bePatient(); call.accept(scope, done); };
+        BiConsumer<Scope, Consumer<RecordPage>> call =
+                of(feed, cursor, snapshot, limit, wait, PageBuilder.Form.RECORDS, (poll, more) -> poll.records());
+        return (scope, done) -> {
+            scope.bePatient();
+            call.accept(scope, done);
+        };
     }
 
     private ChangePage changes(boolean more) {

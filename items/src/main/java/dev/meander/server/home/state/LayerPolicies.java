@@ -1,13 +1,12 @@
 package dev.meander.server.home.state;
 
-import java.util.NavigableSet;
 import dev.meander.geo.Span;
 import dev.meander.protocol.LayerNames;
 import dev.meander.wire.PolicyReply;
 import dev.meander.wire.PolicyRequest;
 import dev.meander.wire.RangeMeta;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.meander.server.range.core;
 
-import dev.meander.server.range.history.RangeHistory;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.raft.Entry;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.core.Replica.Status;
+import dev.meander.server.range.history.RangeHistory;
 import dev.meander.server.range.schedule.ParallelApply;
 import dev.meander.server.range.schedule.ReplicaScheduler;
 import dev.meander.server.range.state.Commands;
@@ -244,7 +244,9 @@ final class Applier {
         Writes(@Nullable Command prepared, boolean exclusive, long nowNanos) {
             this.exclusive = exclusive;
             this.queuedNanos = nowNanos;
-if (replica.kind() == RangeKind.GROUND) { state.history().holdBack(); }
+            if (replica.kind() == RangeKind.GROUND) {
+                state.history().holdBack();
+            }
             long last = prepared == null ? raft.commit() : applied + 1;
             int count = 0;
             while (applied + count < last && bytes < MAX_JOB_BYTES) {
@@ -311,7 +313,9 @@ if (replica.kind() == RangeKind.GROUND) { state.history().holdBack(); }
         @Override
         public void finish() {
             task = null;
-if (replica.kind() == RangeKind.GROUND) { state.history().release(); }
+            if (replica.kind() == RangeKind.GROUND) {
+                state.history().release();
+            }
             for (int i = 0; i < done; i++) {
                 applied++;
                 store.changed(replica);

@@ -1,6 +1,5 @@
 package dev.meander.server.range.history;
 
-import org.jspecify.annotations.Nullable;
 import dev.meander.geo.Span;
 import dev.meander.protocol.ChangeRecord;
 import dev.meander.protocol.HistoryRecord;
@@ -15,6 +14,7 @@ import dev.meander.wire.RangeMeta;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the records of one ground replica, with the times that every replica of its range gives them. */
 public final class RangeHistory {
@@ -46,8 +46,8 @@ public final class RangeHistory {
     private boolean thorough;
     private boolean mending;
 
-/** Unless null: the records that wait for {@link #release}. */
-private @Nullable List<HistoryRecord> heldBack;
+    /** Unless null: the records that wait for {@link #release}. */
+    private @Nullable List<HistoryRecord> heldBack;
 
     public RangeHistory(HistoryState saved, Log log) {
         this.log = log;
@@ -159,21 +159,32 @@ private @Nullable List<HistoryRecord> heldBack;
     }
 
     /** On the loop, before another thread applies entries. All ranges share the log, which the loop reads meanwhile. */
-public void holdBack() { heldBack = layers == 0 ? null : new ArrayList<>(); }
+    public void holdBack() {
+        heldBack = layers == 0 ? null : new ArrayList<>();
+    }
 
-/** On the loop, before those entries count as applied. */
-public void release() {
- if (heldBack != null) { heldBack.forEach(log::append); heldBack = null; }
-}
+    /** On the loop, before those entries count as applied. */
+    public void release() {
+        if (heldBack != null) {
+            heldBack.forEach(log::append);
+            heldBack = null;
+        }
+    }
 
-/** Whether its entry may start or stop the recording of a layer, which the loop must see at once. */
-public static boolean changesLayers(HistoryMark mark) { return (mark.getStart() | mark.getStop()) != 0; }
+    /** Whether its entry may start or stop the recording of a layer, which the loop must see at once. */
+    public static boolean changesLayers(HistoryMark mark) {
+        return (mark.getStart() | mark.getStop()) != 0;
+    }
 
-private void append(HistoryRecord record) {
- if (heldBack == null) { log.append(record); } else { heldBack.add(record); }
-}
+    private void append(HistoryRecord record) {
+        if (heldBack == null) {
+            log.append(record);
+        } else {
+            heldBack.add(record);
+        }
+    }
 
-/** Before each entry is applied. */
+    /** Before each entry is applied. */
     public void begin(HistoryMark mark, Span span) {
         entryTime = mark.getTime();
         wallMicros = mark.getWallUs();
