@@ -274,6 +274,10 @@ public final class ChangeRecord {
         return has(KEEPS_POSITION);
     }
 
+    public boolean keepsValue() {
+        return has(KEEPS_VALUE);
+    }
+
     public boolean isCheck() {
         return has(CHECK);
     }

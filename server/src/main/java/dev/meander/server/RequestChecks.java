@@ -53,7 +53,7 @@ final class RequestChecks {
             monitor.answered(link, request, reply, ticket.arrivedNanos());
         });
         Principal principal = link.principal();
-        Message.Builder refusal = refusal(link, principal, request, own);
+        Message.Builder refusal = refusal(link, principal, request, own, ticket);
         if (refusal == null && ticket.meter() != null) {
             refusal = overLimit(ticket.meter(), request);
         }
@@ -149,7 +149,7 @@ final class RequestChecks {
         return services.version().current();
     }
 
-    private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own) {
+    private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own, Ticket ticket) {
         Message.Builder denied = Authorization.refusal(principal, request);
         if (denied != null) {
             return denied;
@@ -166,7 +166,7 @@ final class RequestChecks {
         if (request.hasRecovery() && link.version() < leastVersionFor(request.getRecovery())) {
             return Wire.failed(Failure.Code.INVALID, "run `meander recover` of the release that the servers run");
         }
-        if (request.getLatestClock() != 0 && services.clock().now() > request.getLatestClock()) {
+        if (request.getLatestClock() != 0 && services.clock().at(ticket.arrivedNanos()) > request.getLatestClock()) {
             Failure late = Wire.failure(Failure.Code.NOT_SENT, "the request took too long to reach the server");
             return Message.newBuilder().setFailure(late.toBuilder().setCause(Wire.LATE));
         }

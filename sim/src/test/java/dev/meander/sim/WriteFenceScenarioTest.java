@@ -17,6 +17,7 @@ import dev.meander.sim.RedisGateway.Caller;
 import dev.meander.sim.check.Name;
 import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient;
+import dev.meander.testkit.KnownIssue;
 import dev.meander.wire.DropStep;
 import dev.meander.wire.Message;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -268,7 +270,28 @@ class WriteFenceScenarioTest {
         writeOtherItemsInEveryHome();
         slow.loop.resume();
 
-        assertThat(caller.call("GEOADD bikes 3 3 old", "GEOADD bikes 4 4 old")).containsExactly(":0", ":0");
+        assertThat(caller.call("GEOADD bikes 3 3 old", "GEOADD bikes 4 4 old", "ZREM bikes old")).containsExactly(":0", ":0", ":1");
+    }
+
+    @Test
+    void theLaterOfTwoWritesThatReachedAPausedGatewayShouldBeMade() {
+        Caller next = gateway.connect();
+        slow.loop.pause();
+        stage.world.runFor(500 * MILLIS);
+        slow.loop.resume();
+        caller.send("GEOADD bikes 3 3 old");
+        next.send("GEOADD bikes 2 2 old");
+
+        KnownIssue.shows("the write waited", () -> assertThat(next.replies(1)).containsExactly(":0"));
+    }
+
+    @Test
+    void aNewItemDeepInASlowPipelineShouldBeMadeWhileOthersDeleteOtherItems() {
+        int commands = sendAfterAMinutesWork(List.of(), List.of("GEOADD bikes 3 3 new"));
+        other.call(IntStream.range(0, 100).mapToObj(i -> "ZREM bikes b" + i).toArray(String[]::new));
+        List<String> replies = caller.replies(commands);
+
+        KnownIssue.shows("notes.retention-ms", () -> assertThat(replies.getLast()).isEqualTo(":1"));
     }
 
     @Test
@@ -371,6 +394,89 @@ class WriteFenceScenarioTest {
         }
 
         assertThat(callers).allSatisfy(each -> assertThat(each.replies(1)).containsExactly(":0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatLayInAPausedServersSocketStopsNoLaterOne(boolean sameGateway) {
+        Caller next = sameGateway ? gateway.connect() : other;
+        other.call("GEOADD bikes 1 1 old");
+        stage.world.runFor(200 * MILLIS);
+        caller.call("GEOADD bikes 1 1 old");
+        stage.cluster.machines.forEach(machine -> machine.loop().pause());
+        caller.send("GEOADD bikes 3 3 old");
+        stage.world.runFor(200 * MILLIS);
+        next.send("GEOADD bikes 2 2 old");
+        stage.world.runFor(300 * MILLIS);
+        stage.cluster.machines.forEach(machine -> machine.loop().resume());
+
+        assertThat(next.replies(1)).containsExactly(":0");
+        assertThat(caller.replies(1)).hasSize(1);
+        assertThat(get("old").orElseThrow().lat()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a, move, true",
+        "a, move b value ttl add-b move, true",
+        "move, a b, true",
+        "value, move a, true",
+        "a, a, false",
+        "a, a move b, false",
+        "a, add-a move, false",
+        "move, move a, false",
+        "move, move move, false",
+        "value, value move, false",
+        "ttl, ttl move, false",
+        "a, put move, false",
+        "a, delete insert move, false",
+        "a, java move, false",
+        "put, move, false",
+        "delete, a, false"
+    })
+    void aPatchThatWaitedIsStoppedOnlyByALaterWriteOfItsOwnParts(String waiting, String later, boolean made) {
+        Runnable heal = cutOff();
+        var waited = onBehalf(1, slow.loop.nanos()).write(writeOf(waiting));
+        stage.world.runFor(200 * MILLIS);
+        long connection = 2;
+        for (String each : later.split(" ", -1)) {
+            long now = stage.client.loop.nanos();
+            AsyncClient client = stage.client.client;
+            await((each.equals("java") ? client : client.onBehalfOf(new Source(connection++, now + 100 * MILLIS, now)))
+                    .write(writeOf(each)));
+        }
+        heal.run();
+        stage.cluster.await("the write", 20, waited::isDone);
+
+        assertThat(waited.isCompletedExceptionally()).isEqualTo(!made);
+    }
+
+    @Test
+    void aPatchThatHasPassedALaterOneDoesNotLetItsConnectionUndoThat() {
+        Runnable heal = cutOff();
+        AsyncClient pipeline = onBehalf(1, slow.loop.nanos());
+        var waited = Stream.of("a", "a", "move").map(each -> pipeline.write(writeOf(each))).toList();
+        stage.world.runFor(200 * MILLIS);
+        other.call("GEOADD bikes 2 2 old");
+        heal.run();
+        stage.cluster.await("the writes", 20, waited.getLast()::isDone);
+
+        assertThat(waited).map(CompletableFuture::isCompletedExceptionally).containsExactly(false, false, true);
+    }
+
+    private static Write writeOf(String part) {
+        Write patch = Write.patch("bikes", "old");
+        return switch (part) {
+            case "put" -> Write.put("bikes", "old", 4, 4, new byte[0]);
+            case "delete" -> Write.delete("bikes", "old");
+            case "insert" -> patch.at(5, 5).orInsert();
+            case "move" -> patch.at(6, 6);
+            case "value" -> patch.value(new byte[1]);
+            case "ttl" -> patch.ttl(Duration.ofHours(1));
+            case "add-a", "add-b" -> patch.add(part.substring("add-".length()), 1);
+            case "java" -> patch.fields(Map.of("a", 2));
+            default -> patch.fields(Map.of(part, 1));
+        };
     }
 
     @Test

@@ -168,6 +168,11 @@ public final class Peer {
         return latencyNanos;
     }
 
+    /** About what its version clock will show when a request comes that is sent now. */
+    public long clockAtArrival(long now) {
+        return (now + latencyNanos) / 1000 + clockAheadMicros;
+    }
+
     /** How long a read sent now should be expected to take. */
     long expectedNanos(long now) {
         return Math.max(latencyNanos, silenceNanos(now));

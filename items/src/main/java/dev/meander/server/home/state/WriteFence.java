@@ -1,5 +1,6 @@
 package dev.meander.server.home.state;
 
+import com.google.protobuf.ByteString;
 import dev.meander.protocol.Wire;
 import dev.meander.protocol.WriteRecord;
 import dev.meander.server.home.state.HomeRow.Receipt;
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * of a stamp, and a version of its own. Only gateways' writes leave one. Once anything newer is in the row, that version stands for
  * both.
  *
+ * <p>After a patch the mark also has {@link PartFences}, so that patches of different parts do not stop each other.
+ *
  * <p>Marks expire, and a deleted item's row goes with them. A write may be older than that, since a pipeline can last for any time. A row
  * then no longer says whose its last write was, nor whether a missing item was deleted since the fence, and assumes the worst. The write
  * still passes if {@link LayerFences} shows that no other caller has written the layer since, or has deleted in it.
  */
-record WriteFence(long caller, long began) {
+record WriteFence(long caller, long began, PartFences parts) {
     static final Failure OVERTAKEN = Wire.failure(
             Failure.Code.CONFLICT,
             Wire.OVERTAKEN,
@@ -45,10 +48,10 @@ record WriteFence(long caller, long began) {
     static WriteFence of(HomeRow row, long forgotten) {
         Receipt mark = markOf(row, forgotten);
         if (mark != null) {
-            return new WriteFence(~mark.client(), mark.stamp());
+            return new WriteFence(~mark.client(), mark.stamp(), PartFences.of(mark));
         }
         long saved = lastSaved(row);
-        return new WriteFence(0, saved > forgotten ? saved : row.exists() ? row.version() : forgotten);
+        return new WriteFence(0, saved > forgotten ? saved : row.exists() ? row.version() : forgotten, PartFences.NONE);
     }
 
     /** Null unless the row has one that is up to date. */
@@ -84,9 +87,17 @@ record WriteFence(long caller, long began) {
         return began > write.fence() && caller != write.caller();
     }
 
-    /** Once the write is saved. One that only adds is saved even if it was overtaken. */
-    WriteFence after(WriteRecord write, boolean overtaken) {
-        return new WriteFence(overtaken ? 0 : write.caller(), Math.max(began, write.began()));
+    /**
+     * Once the write is saved.
+     *
+     * @param existed whether it has found an item
+     * @param overtaken it was saved all the same, since it only adds, or sets other parts than the later write
+     */
+    WriteFence after(WriteRecord write, boolean existed, boolean overtaken, long forgotten) {
+        return new WriteFence(
+                overtaken ? 0 : write.caller(),
+                Math.max(began, write.began()),
+                existed ? parts.after(write, this, overtaken && parts.stop(write, forgotten), forgotten) : PartFences.NONE);
     }
 
     /** These receipts with this as their mark. Its version must be above all others of the row. */
@@ -97,7 +108,9 @@ record WriteFence(long caller, long began) {
                 marked.add(receipt);
             }
         }
-        marked.add(new Receipt(~caller, Math.min(began, version - 1), version, false, false));
+        long stamp = Math.min(began, version - 1);
+        boolean onlyMoved = parts.isOnlyMove(caller, stamp);
+        marked.add(new Receipt(~caller, stamp, version, onlyMoved, false, onlyMoved ? ByteString.EMPTY : parts.encode()));
         return marked;
     }
 }

@@ -116,7 +116,7 @@ public final class WriteService {
             int position = i;
             int bytes = write.getSerializedSize();
             room.enter(bytes);
-            HomeLeader.Request one = new HomeLeader.Request(name, toLog(name, write), terms, result -> {
+            HomeLeader.Request one = new HomeLeader.Request(name, toLog(name, write, caller), terms, result -> {
                 room.leave(bytes);
                 if (!handBacks.isEmpty()) {
                     handBacks.remove(position);
@@ -138,14 +138,14 @@ public final class WriteService {
         outcomes.countDown();
     }
 
-    private Write toLog(ItemName name, Write write) {
+    private Write toLog(ItemName name, Write write, Caller caller) {
         if (write.getCaller() == 0 && write.getKey().isEmpty()) {
             return write;
         }
         Write.Builder logged = write.toBuilder().clearKey().clearWaitedMicros();
         if (write.getCaller() != 0) {
             // By this server's clock, since a gateway's idea of it is behind by the delay of a reply.
-            logged.setBegan(services.clock().now() - Math.max(0, write.getWaitedMicros()));
+            logged.setBegan(services.clock().at(caller.arrivedNanos()) - Math.max(0, write.getWaitedMicros()));
         }
         if (!write.getKey().isEmpty()) {
             logged.setKeyDigest(KeyReceipt.digest(name, write));
