@@ -1,6 +1,6 @@
 # A feed went on past a restore without a barrier
 
-Fixed in three steps. What no fix can reach is at the end.
+Fixed in four steps. What no fix can reach is at the end.
 
 ## Found by
 
@@ -74,13 +74,26 @@ It costs a feed or a watch one round trip and one commit for each delivery, and 
 
 On real processes, a cursor of 0.6.0 went on through the upgrade, a client of 0.6.0 took a new cursor, and it outlasted the killing of all servers and was ended by a restore. The change under way was shown only in the simulator.
 
+## Fourth fix
+
+A merged range is silent only while both parts were. So a neighbour's record from a clock that was ahead could cover an undone milestone. This had been reasoned, and put down as out of reach. The simulator shows it, with a neighbour that is cut off and 5 s ahead, and it does have a remedy.
+
+| Way | Verdict |
+|---|---|
+| Call a merged range silent while either part was | An idle neighbour would end good cursors. |
+| Doubt milestones from just before a merged silence | Needs a bound on the clocks, and ends some good cursors of quiet feeds. |
+| Log milestones in a range that never merges | Every feed would depend on the control range, or on a home. |
+| Keep where each part fell silent before the whole did, with its keys | **Built** (`Lulls`). Exact. |
+
+A lull is dropped with the range's next entry, unless that ends a silence, so most ranges have none. A range keeps 256, and ends a cursor from before those. The case was not tried on real processes, whose causal clocks cannot be set apart.
+
 ## What no fix can reach
 
-- **Copies from before `meander upgrade`.** An older release's cursor is the same whether or not its last changes are in the copies, and to that release's leader the restore is a restart.
-  A cursor of 0.6.0 gets a milestone with its first call after the upgrade, and has the first two fixes until then.
-- **Clocks that differ by more than a commit takes, and a merge.** A merged range is silent only while both parts were. So if the milestone's range merges between the restore and the cursor's next call, a later record of the neighbour would hide the loss.
-  That record was logged before the copy, and the milestone at least a commit and a round trip after it. The causal clocks of servers that talk differ by one message's delay. This was reasoned, and has not been seen.
+**Copies from before `meander upgrade`.** Take two runs of 0.6.0 that differ only in whether one change was logged just before the copy, or just after it, while another range logged a later one. The cursor's bytes are the same in both, since it has only the time of the later record.
+To the servers, the restore is a restart in both. The one difference is the missing entry, and neither the cursor nor any other range names it. A milestone would, but servers of 0.6.0 cannot log one. Ending every older cursor at each restart of the cluster would be safe, but breaks good ones during the upgrade.
+
+So `docs/upgrades.md` states it as a limit of that step. A cursor of 0.6.0 gets a milestone with its first call after the upgrade, and has the first two fixes until then.
 
 ## Test
 
-`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. For the third: `FeedScenarioTest.aRestoreEndsAFeedAndAWatchWhoseUndoneChangeWasUnderWayAsTheDisksWereCopied`, and the mutations `*-milestone*`.
+`FeedScenarioTest.andDisksThatWereCopiedAtOneInstantWithoutABarrier` and `RangeHistoryTest.aMergedRangeWasSilentWhenBothWere`. For the second fix: `FeedScenarioTest.evenIfTheRestoredClocksHavePassedTheCursorAmidNewChanges`, `andHoweverOftenTheRangeHasChangedItsLeaderSince` and `WatchScenarioTest.aBarrierDuringItsFirstSearchDoesNotFailAWatch`. For the third: `FeedScenarioTest.aRestoreEndsAFeedAndAWatchWhoseUndoneChangeWasUnderWayAsTheDisksWereCopied`, and the mutations `*-milestone*`. For the fourth: `andIfItsRangeHasSinceMergedWithOneWhoseClockWasAhead` and the mutation `cursor-lull`.

@@ -78,6 +78,26 @@ class CommandsTest {
     }
 
     @Test
+    void aRepeatWithTheSameKeyChangesNothingAndSaysSo() {
+        Object[] put = {"put", "a", 1, 2, "first", "--key", "k-put"};
+        Object[] patch = {"patch", "a", "--add", "slots=1", "--key", "k-patch", "--json"};
+        Object[] delete = {"delete", "a", "--key", "k-delete"};
+        assertThat(in("keyed", put).ok().out()).doesNotContain("replayed");
+        String version = in("keyed", patch).ok().json().get("version").asString();
+        assertThat(in("keyed", delete).ok().out()).doesNotContain("replayed");
+        in("keyed", "put", "a", 3, 4, "later").ok();
+
+        assertThat(in("keyed", put).ok().out()).contains("replayed");
+        assertThat(in("keyed", delete).ok().out()).contains("replayed");
+        var again = in("keyed", patch).ok().json();
+        assertThat(again.get("replayed").asBoolean()).isTrue();
+        assertThat(again.get("version").asString()).isEqualTo(version);
+        assertThat(again.at("/fields/slots").asInt()).isOne();
+        in("keyed", "put", "a", 1, 2, "other", "--key", "k-put").exits(Exit.INVALID, "key");
+        assertThat(in("keyed", "get", "a", "--raw").ok().out()).isEqualTo("later");
+    }
+
+    @Test
     void aDropOnATerminalSaysHowManyItemsAndDeletesOnlyAfterAYes() {
         in("asked", "put", "a", 1, 2).ok();
         in("asked", "put", "b", 1, 2).ok();

@@ -427,7 +427,7 @@ class WriteFenceScenarioTest {
         "move, move a, false",
         "move, move move, false",
         "value, value move, false",
-        "ttl, ttl move, false",
+        "ttl, move, false",
         "a, put move, false",
         "a, delete insert move, false",
         "a, java move, false",

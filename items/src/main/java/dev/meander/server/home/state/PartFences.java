@@ -63,11 +63,12 @@ record PartFences(List<Entry> entries) {
         return ByteString.copyFrom(bytes.flip());
     }
 
-    /** For an item that exists, and a write that its row's fence stops: whether that holds for the write's parts too. */
+    /** For an item that exists, and a write that its row's fence stops: whether that holds for the write's parts too. A time to live can take the whole item away. */
     boolean stop(WriteRecord write, long forgotten) {
         short[] parts = partsOf(write);
         return entries.isEmpty()
                 || parts.length == 0
+                || write.ttlMillis() > 0
                 || forgotten > write.fence()
                 || entries.stream()
                         .filter(each -> each.part == WHOLE || Shorts.contains(parts, each.part))
