@@ -149,7 +149,8 @@ final class RequestChecks {
         return services.version().current();
     }
 
-    private Message.@Nullable Builder refusal(Link link, Principal principal, Message request, long own, Ticket ticket) {
+    private Message.@Nullable Builder refusal(
+            Link link, Principal principal, Message request, long own, Ticket ticket) {
         Message.Builder denied = Authorization.refusal(principal, request);
         if (denied != null) {
             return denied;

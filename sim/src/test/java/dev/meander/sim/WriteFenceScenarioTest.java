@@ -270,7 +270,8 @@ class WriteFenceScenarioTest {
         writeOtherItemsInEveryHome();
         slow.loop.resume();
 
-        assertThat(caller.call("GEOADD bikes 3 3 old", "GEOADD bikes 4 4 old", "ZREM bikes old")).containsExactly(":0", ":0", ":1");
+        assertThat(caller.call("GEOADD bikes 3 3 old", "GEOADD bikes 4 4 old", "ZREM bikes old"))
+                .containsExactly(":0", ":0", ":1");
     }
 
     @Test
@@ -291,7 +292,8 @@ class WriteFenceScenarioTest {
         other.call(IntStream.range(0, 100).mapToObj(i -> "ZREM bikes b" + i).toArray(String[]::new));
         List<String> replies = caller.replies(commands);
 
-        KnownIssue.shows("notes.retention-ms", () -> assertThat(replies.getLast()).isEqualTo(":1"));
+        KnownIssue.shows(
+                "notes.retention-ms", () -> assertThat(replies.getLast()).isEqualTo(":1"));
     }
 
     @Test
@@ -455,7 +457,9 @@ class WriteFenceScenarioTest {
     void aPatchThatHasPassedALaterOneDoesNotLetItsConnectionUndoThat() {
         Runnable heal = cutOff();
         AsyncClient pipeline = onBehalf(1, slow.loop.nanos());
-        var waited = Stream.of("a", "a", "move").map(each -> pipeline.write(writeOf(each))).toList();
+        var waited = Stream.of("a", "a", "move")
+                .map(each -> pipeline.write(writeOf(each)))
+                .toList();
         stage.world.runFor(200 * MILLIS);
         other.call("GEOADD bikes 2 2 old");
         heal.run();

@@ -521,7 +521,10 @@ public final class HomeState implements RangeState {
                 || (write.needsItem() && !exists)
                 || (write.ifVersion() != 0 && (!exists || row.version() != write.ifVersion()));
         boolean overtaken = !conflict && WriteFence.hasWaited(write, batch.getClock()) && isOvertaken(name, row, write);
-        if (overtaken && (!exists || (!write.onlyAdds() && WriteFence.of(row, forgotten).parts().stop(write, forgotten)))) {
+        if (overtaken
+                && (!exists
+                        || (!write.onlyAdds()
+                                && WriteFence.of(row, forgotten).parts().stop(write, forgotten)))) {
             return refusal(write.fence() < forgotten ? WriteFence.TOO_OLD : WriteFence.OVERTAKEN);
         }
         layerFences.met(write.caller(), highestVersion);
@@ -541,7 +544,8 @@ public final class HomeState implements RangeState {
         List<Receipt> receipts = row.liveReceipts(forgotten, receipt);
         if (write.caller() != 0) {
             WriteFence before = WriteFence.of(row, forgotten);
-            receipts = (conflict ? before : before.after(write, exists, overtaken, forgotten)).marking(receipts, nextVersion(0));
+            receipts = (conflict ? before : before.after(write, exists, overtaken, forgotten))
+                    .marking(receipts, nextVersion(0));
         }
         if (conflict || (write.change().isDeletion() && !row.exists()) || (write.restore() != 0 && exists)) {
             store(name, row, row.with(receipts), changes);

@@ -121,7 +121,9 @@ record PartFences(List<Entry> entries) {
         if (write.ttlMillis() > 0) {
             parts[count++] = TIME_TO_LIVE;
         }
-        for (int at = Attributes.afterDeadline(fields, 0, fields.length); at < fields.length; at = Attributes.next(fields, at)) {
+        for (int at = Attributes.afterDeadline(fields, 0, fields.length);
+                at < fields.length;
+                at = Attributes.next(fields, at)) {
             parts[count++] = (short) (Attributes.nameHash(fields, at) >>> Short.SIZE | Short.MIN_VALUE);
         }
         return Arrays.copyOf(parts, count);

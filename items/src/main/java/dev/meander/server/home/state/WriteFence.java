@@ -97,7 +97,9 @@ record WriteFence(long caller, long began, PartFences parts) {
         return new WriteFence(
                 overtaken ? 0 : write.caller(),
                 Math.max(began, write.began()),
-                existed ? parts.after(write, this, overtaken && parts.stop(write, forgotten), forgotten) : PartFences.NONE);
+                existed
+                        ? parts.after(write, this, overtaken && parts.stop(write, forgotten), forgotten)
+                        : PartFences.NONE);
     }
 
     /** These receipts with this as their mark. Its version must be above all others of the row. */
@@ -110,7 +112,8 @@ record WriteFence(long caller, long began, PartFences parts) {
         }
         long stamp = Math.min(began, version - 1);
         boolean onlyMoved = parts.isOnlyMove(caller, stamp);
-        marked.add(new Receipt(~caller, stamp, version, onlyMoved, false, onlyMoved ? ByteString.EMPTY : parts.encode()));
+        marked.add(
+                new Receipt(~caller, stamp, version, onlyMoved, false, onlyMoved ? ByteString.EMPTY : parts.encode()));
         return marked;
     }
 }
