@@ -144,7 +144,7 @@ public final class Circle implements Vicinity {
         double meters =
                 Geo.EARTH_RADIUS_METERS * Math.sqrt(y * (1 - y * TWELFTH) + cosLat * cos * x * (1 - x * TWELFTH));
         if (meters > SERIES_METERS && meters <= radiusMeters) {
-            meters = Geo.arcMeters(
+            meters = Geo.leastArcMeters(
                     square(Degrees.sin(latGap / 2)) + cosLat * Degrees.cos(poleward) * square(Degrees.sin(lonGap / 2)));
         }
         return meters - slack(meters);

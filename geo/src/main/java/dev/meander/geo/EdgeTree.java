@@ -87,6 +87,20 @@ final class EdgeTree {
         return one == null ? other : other == null ? one : new EdgeTree(one, other, centre, radius);
     }
 
+    /** Adds its edges to the list. False if that has come to more than so many, and may lack some. */
+    boolean addEdges(List<EdgeTree> edges, int most) {
+        if (left != null && right != null) {
+            return left.addEdges(edges, most) && right.addEdges(edges, most);
+        }
+        edges.add(this);
+        return edges.size() <= most;
+    }
+
+    /** Of a single edge, for a box in degrees. */
+    Border borderIn(double south, double west, double north, double east) {
+        return Border.of(start, normal, 2 * MARGIN, south, west, north, east);
+    }
+
     /**
      * How many edges the way between two points crosses, or at least {@link #UNSURE} if it begins or ends on an edge's
      * great circle, or passes a vertex closely.

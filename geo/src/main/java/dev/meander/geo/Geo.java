@@ -58,6 +58,16 @@ public final class Geo {
         return 2 * EARTH_RADIUS_METERS * half;
     }
 
+    /** No more than {@link #arcMeters}, and within a few parts in a billion of it. Up to 4,000 km it is far cheaper. */
+    static double leastArcMeters(double haversine) {
+        if (haversine > 0.1) {
+            return arcMeters(haversine);
+        }
+        double h = haversine;
+        double rest = 15.0 / 336 + h * (105.0 / 3456 + h * (945.0 / 42240 + h * (10395.0 / 599040)));
+        return 2 * EARTH_RADIUS_METERS * Math.sqrt(h) * (1 + h * (1.0 / 6 + h * (3.0 / 40 + h * rest)));
+    }
+
     static S2Point point(double lat, double lon) {
         double cos = Degrees.cos(lat);
         return new S2Point(cos * Degrees.cos(lon), cos * Degrees.sin(lon), Degrees.sin(lat));

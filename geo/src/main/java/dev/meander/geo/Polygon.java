@@ -57,6 +57,9 @@ public final class Polygon implements Area {
     private static final S2RegionCoverer MANY_CELLS =
             S2RegionCoverer.builder().setMaxCells(64).build();
 
+    /** More cut a box into so many pieces that few positions share one. */
+    private static final int MOST_BORDERS = 8;
+
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
         INSIDE,
@@ -64,6 +67,15 @@ public final class Polygon implements Area {
         /** An edge may pass through it. */
         UNSURE
     }
+
+    /**
+     * The polygon within one box.
+     *
+     * @param walk as {@link #contains}, but many times quicker if each position is near the one before, since it only counts the
+     *     edges between the two
+     * @param borders those of all edges near the box, or null if they are many
+     */
+    public record Patch(PositionTest walk, @Nullable List<Border> borders) {}
 
     private final S2ShapeIndex index = new S2ShapeIndex();
     private final List<S2Polygon> shapes = new ArrayList<>();
@@ -74,6 +86,11 @@ public final class Polygon implements Area {
     private final S2LatLngRect bound;
     private final double southmost;
     private final double northmost;
+
+    // Infinite near a pole or the antimeridian, where a place has several longitudes.
+    private final double westmost;
+    private final double eastmost;
+
     private final Position centre;
 
     /** If not, its parts may overlap, so that an edge has the inside on both sides. */
@@ -120,6 +137,13 @@ public final class Polygon implements Area {
         bound = all;
         southmost = all.latLo().degrees() - BOUND_SLACK_DEGREES;
         northmost = all.latHi().degrees() + BOUND_SLACK_DEGREES;
+        boolean plain = southmost > -89
+                && northmost < 89
+                && !all.lng().isInverted()
+                && all.lngLo().degrees() > -179
+                && all.lngHi().degrees() < 179;
+        westmost = plain ? all.lngLo().degrees() - BOUND_SLACK_DEGREES : Double.NEGATIVE_INFINITY;
+        eastmost = plain ? all.lngHi().degrees() + BOUND_SLACK_DEGREES : Double.POSITIVE_INFINITY;
         isOnePart = parts.size() == 1;
         hasLargeUncutRing = parts.stream().flatMap(List::stream).anyMatch(Rings::isLargeAndUncut);
         S2LatLng middle = new S2LatLng(sum);
@@ -246,26 +270,29 @@ public final class Polygon implements Area {
 
     /** For a box in degrees that does not cross the antimeridian. */
     public Relation relate(double south, double west, double north, double east) {
-        if (north < southmost || south > northmost) {
+        if (north < southmost || south > northmost || east < westmost || west > eastmost) {
             return Relation.OUTSIDE;
         }
         return relate(Geo.point((south + north) / 2, (west + east) / 2), radians(south, west, north, east));
     }
 
-    /**
-     * As {@link #contains}, for positions in such a box, and for one thread. It is many times quicker if each position is
-     * near the one before, since it only counts the edges between the two.
-     */
-    public PositionTest walkIn(double south, double west, double north, double east) {
+    /** For such a box, and for one thread. */
+    public Patch patchIn(double south, double west, double north, double east) {
         S2Point middle = Geo.point((south + north) / 2, (west + east) / 2);
         double radians = widened(radians(south, west, north, east));
         // The way between two points may leave a circle of over a hemisphere.
         EdgeTree near = radians > 1 ? edges : edges.near(middle, radians);
         if (near == null) {
             boolean inside = encloses(middle);
-            return (lat, lon) -> inside;
+            return new Patch((lat, lon) -> inside, List.of());
         }
-        return new Walk(near);
+        List<EdgeTree> few = new ArrayList<>();
+        if (!near.addEdges(few, MOST_BORDERS)) {
+            return new Patch(new Walk(near), null);
+        }
+        List<Border> borders = new ArrayList<>(few.size());
+        few.forEach(edge -> borders.add(edge.borderIn(south, west, north, east)));
+        return new Patch(new Walk(near), borders);
     }
 
     @Override

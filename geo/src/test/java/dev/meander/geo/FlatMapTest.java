@@ -48,7 +48,7 @@ class FlatMapTest {
             large += polygon.hasLargeUncutRing() ? 1 : 0;
             followed += Polygon.addedVertices(parts) > 0 ? 1 : 0;
             SpanSet covering = new SpanSet(polygon.covering());
-            PositionTest walk = polygon.walkIn(-90, -180, 90, 180);
+            PositionTest walk = polygon.patchIn(-90, -180, 90, 180).walk();
             Geometry outline = shape.getBoundary();
             for (int i = 0; i < 200; i++) {
                 double lat = random.nextDouble(-90, 90);
@@ -115,7 +115,7 @@ class FlatMapTest {
     void theWholeMapIsTheWholeGlobe() {
         Polygon world = of(-180, -90, 180, -90, 180, 90, -180, 90);
         SpanSet covering = new SpanSet(world.covering());
-        PositionTest walk = world.walkIn(-90, -180, 90, 180);
+        PositionTest walk = world.patchIn(-90, -180, 90, 180).walk();
         for (int lat = -90; lat <= 90; lat += 15) {
             for (int lon = -180; lon <= 180; lon += 15) {
                 assertThat(world.contains(lat, lon)).isTrue();
