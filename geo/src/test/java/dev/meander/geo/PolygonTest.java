@@ -66,7 +66,8 @@ class PolygonTest {
             int west = random.nextInt(-18, 5);
             int north = random.nextInt(south, 10);
             int east = random.nextInt(west, 19);
-            PositionTest walk = polygon.patchIn(south * u, west * u, north * u, east * u).walk();
+            PositionTest walk =
+                    polygon.patchIn(south * u, west * u, north * u, east * u).walk();
             for (int i = 0; i < 200; i++) {
                 int parts = random.nextBoolean() ? 1 : 1024;
                 double lat = u * random.nextInt(south * parts, north * parts + 1) / parts;

@@ -63,7 +63,8 @@ final class PolygonSieve extends Sieve {
         double perY = sign * border.perLat() * block.latStep;
         double perX = sign * border.perLon() * block.lonStep;
         // A point is within half a step of its position.
-        double lacking = border.doubt() + Math.abs(perY) + Math.abs(perX) - sign * border.heightAt(block.south, block.west);
+        double lacking =
+                border.doubt() + Math.abs(perY) + Math.abs(perX) - sign * border.heightAt(block.south, block.west);
         long rows = 0;
         for (int row = block.size - 1; row >= 0; row--) {
             int point = block.point(row);

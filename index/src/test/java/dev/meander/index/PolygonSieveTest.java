@@ -16,7 +16,14 @@ class PolygonSieveTest {
 
     /** The polygon's vertices are so many degrees from its middle. Most rows lie on or right beside its edges. */
     @ParameterizedTest
-    @CsvSource({"52.5, 13.4, 0.00001", "52.5, 13.4, 0.01", "0, 179.999, 0.01", "-70, -60, 0.3", "88.5, 0, 1", "20, 30, 15"})
+    @CsvSource({
+        "52.5, 13.4, 0.00001",
+        "52.5, 13.4, 0.01",
+        "0, 179.999, 0.01",
+        "-70, -60, 0.3",
+        "88.5, 0, 1",
+        "20, 30, 15"
+    })
     void itSelectsExactlyTheRowsThatThePolygonContains(double lat, double lon, double degrees) {
         for (int seed = 0; seed < 12; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
@@ -28,7 +35,8 @@ class PolygonSieveTest {
                 Position at = beside(random, ring.get(edge), ring.get((edge + 1) % ring.size()), degrees);
                 ranges.put(Item.of("bikes", "bike-" + i, at.lat(), at.lon(), i + 1, 1));
             }
-            Layer layer = ranges.at(Span.GROUND.start()).layers(List.of()).iterator().next();
+            Layer layer =
+                    ranges.at(Span.GROUND.start()).layers(List.of()).iterator().next();
             check(polygon, new PolygonSieve(polygon), layer.root, random);
         }
     }
