@@ -143,6 +143,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Importing a file](import.md) | Order without a map of ids, a layout from 30,000 sampled rows, and TSV quotes judged cell by cell. [Import speed](import-speed.md) supersedes its rates. |
 | [Import speed](import-speed.md) | New items bypass the index: nine servers went from 247,000 items a second to 488,000. A million a second into three was missed by a factor of four. |
 | [Backup](backup.md) | Parts are slices of the homes' keys. Two threads are the default, as eight took query p99 from 2.7 ms to 17.2. [Export](export.md) supersedes its reading and its speeds. |
+| [The archive](archive.md) | Servers hold the feed's history for named readers, and each record has its leader's wall time. One process reads 450,000 changes a second. Restores give new versions. |
 | [Export](export.md) | Read the ground in order up to a version, then ask the homes for the rest: 1.5 to 1.7 million items a second in a backup, up from 1.0. The aim of 2 million is missed. |
 | [What an import refuses](import-refusals.md) | It lists what is harmless in place of what is bad, and each refusal names its option. The importer grew. |
 | [Bulk inserts](bulk-inserts.md) | An import's rows stay packed through the log, and are paced by the loop's lateness. Staged runs were weighed, not built. A million a second was missed. |

@@ -1,5 +1,7 @@
 package dev.meander.cli;
 
+import dev.meander.geo.Position;
+import dev.meander.client.Geometries;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -66,7 +68,8 @@ class ArchiveCommandsTest {
         put("bikes", BIKES / 2, 2);
         from.delete("bikes", "id7");
         from.write(Write.put("bikes", "brief", 1, 2, new byte[1 << 20]).ttl(Duration.ofHours(1)));
-        itemsBeforeDrop = items(from);
+        from.write(Write.put("shops", "mall", Geometries.polygon(List.of(List.of(new Position(1, 2), new Position(1, 3), new Position(2, 3), new Position(1, 2)))), new byte[3]));
+itemsBeforeDrop = items(from);
         Thread.sleep(20);
         beforeDrop = Instant.now();
         Thread.sleep(20);
@@ -95,6 +98,7 @@ class ArchiveCommandsTest {
         on(target.dir(), "restore", archive, "--as-of", beforeDrop).ok();
 
         assertThat(items(to)).isEqualTo(itemsBeforeDrop);
+assertThat(on(target.dir(), "containing", 1.2, 2.9).ok().out()).contains("mall");
         assertThat(to.get("bikes", "brief").orElseThrow().timeLeft())
                 .isBetween(Duration.ofMinutes(55), Duration.ofMinutes(61));
     }
@@ -155,7 +159,7 @@ class ArchiveCommandsTest {
         on(target.dir(), "restore", backup, "--as-of", beforeDrop).exits(Exit.INVALID, "holds no archive");
         on(target.dir(), "restore", backup, "--layer=shop").exits(Exit.INVALID, "the layer shop has no item");
         on(target.dir(), "restore", backup, "--layer=shops").ok();
-        assertThat(to.layers()).isEqualTo(Map.of("lockers", 1L, "shops", 100L));
+        assertThat(to.layers()).isEqualTo(Map.of("lockers", 1L, "shops", 101L));
     }
 
     @Test
@@ -250,8 +254,7 @@ class ArchiveCommandsTest {
                                 item.lon(),
                                 item.value(),
                                 0,
-                                item.fields(),
-                                null))));
+                                item.fields(), null, item.geometry()))));
         return items;
     }
 }

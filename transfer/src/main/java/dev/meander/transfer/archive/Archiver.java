@@ -144,10 +144,9 @@ public final class Archiver implements StreamReader.Sink {
                 commit(catalog.withNewBase(opening, changesFrom));
                 calls.note("Reading base " + catalog.basesBegun() + ".");
             });
-        } else if (base != null && base.cursor() != null) {
-            ask(feed.after(base.cursor()), page -> extend(base, page));
-        }
-    }
+        } else if (base != null) { readOn(base); } }
+
+private void readOn(Base base) { if (base.cursor() != null) { ask(feed.after(base.cursor()), page -> extend(base, page)); } }
 
     private boolean isBaseDue() {
         Base last = catalog.current();
@@ -161,8 +160,10 @@ public final class Archiver implements StreamReader.Sink {
                 0,
                 page.clusterMillis(),
                 page.records().stream().filter(record -> record.time() == 0).toList());
-        shelf.append(base.series(), base.bytes(), rows);
-        commit(catalog.withUnfinished(base.extended(rows, page)));
+        Base extended = base.extended(rows, page);
+// The servers read the next page while this one is saved.
+readOn(extended);
+shelf.append(base.series(), base.bytes(), rows); commit(catalog.withUnfinished(extended));
     }
 
     private void ask(Feed question, Consumer<RecordPage> then) {

@@ -123,12 +123,8 @@ record Part(Path file, String identity) {
         value = geometry == null ? value : Arrays.copyOf(value, end);
         Map<String, Object> fields =
                 attributes.length == 0 ? Map.of() : Attributes.fields(attributes, 0, attributes.length);
-        // The server that read an item may have had an earlier time than the one that wrote it.
-        Duration ttl = millis == 0 ? null : Comparators.min(Duration.ofMillis(millis), RequestLimits.MAX_TTL);
-        Write write = Write.put(layer, id, lat, lon, value);
-        write = fields.isEmpty() ? write : write.fields(fields);
-        write = geometry == null ? write : write.geometry(geometry);
-        return new Row(number, layer, id, lat, lon, value, fields, ttl, geometry, ttl == null ? write : write.ttl(ttl));
+Duration left = millis == 0 ? null : Duration.ofMillis(millis);
+return Source.row(number, layer, new Item(layer, id, lat, lon, value, 0, fields, left, geometry));
     }
 
     private Hasher hasher() {
