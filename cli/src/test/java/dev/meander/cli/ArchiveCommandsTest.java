@@ -1,16 +1,16 @@
 package dev.meander.cli;
 
-import dev.meander.geo.Position;
-import dev.meander.client.Geometries;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.client.Geometries;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Outcome;
 import dev.meander.client.Write;
+import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import dev.meander.protocol.LayerNames;
 import java.io.IOException;
@@ -68,8 +68,13 @@ class ArchiveCommandsTest {
         put("bikes", BIKES / 2, 2);
         from.delete("bikes", "id7");
         from.write(Write.put("bikes", "brief", 1, 2, new byte[1 << 20]).ttl(Duration.ofHours(1)));
-        from.write(Write.put("shops", "mall", Geometries.polygon(List.of(List.of(new Position(1, 2), new Position(1, 3), new Position(2, 3), new Position(1, 2)))), new byte[3]));
-itemsBeforeDrop = items(from);
+        from.write(Write.put(
+                "shops",
+                "mall",
+                Geometries.polygon(List.of(
+                        List.of(new Position(1, 2), new Position(1, 3), new Position(2, 3), new Position(1, 2)))),
+                new byte[3]));
+        itemsBeforeDrop = items(from);
         Thread.sleep(20);
         beforeDrop = Instant.now();
         Thread.sleep(20);
@@ -98,7 +103,7 @@ itemsBeforeDrop = items(from);
         on(target.dir(), "restore", archive, "--as-of", beforeDrop).ok();
 
         assertThat(items(to)).isEqualTo(itemsBeforeDrop);
-assertThat(on(target.dir(), "containing", 1.2, 2.9).ok().out()).contains("mall");
+        assertThat(on(target.dir(), "containing", 1.2, 2.9).ok().out()).contains("mall");
         assertThat(to.get("bikes", "brief").orElseThrow().timeLeft())
                 .isBetween(Duration.ofMinutes(55), Duration.ofMinutes(61));
     }
@@ -254,7 +259,9 @@ assertThat(on(target.dir(), "containing", 1.2, 2.9).ok().out()).contains("mall")
                                 item.lon(),
                                 item.value(),
                                 0,
-                                item.fields(), null, item.geometry()))));
+                                item.fields(),
+                                null,
+                                item.geometry()))));
         return items;
     }
 }

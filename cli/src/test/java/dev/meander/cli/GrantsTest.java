@@ -110,7 +110,7 @@ class GrantsTest {
         as("vans", "export", "--layer=secret").exits(Exit.UNAUTHORIZED, "secret");
         as("vans", "backup", dir.resolve("backup")).exits(Exit.UNAUTHORIZED, "");
         as("vans", "archive", dir.resolve("archive")).exits(Exit.UNAUTHORIZED, "all layers");
-as("vans", "near", 1, 2, "9km").exits(Exit.UNAUTHORIZED, "vans");
+        as("vans", "near", 1, 2, "9km").exits(Exit.UNAUTHORIZED, "vans");
         as("vans", "drop", "vans").exits(Exit.UNAUTHORIZED, "drop");
         for (String weak : List.of("vans", "write")) {
             as(weak, "credentials", "grant", "more", "--layers=secret", "--allow=read")

@@ -144,9 +144,16 @@ public final class Archiver implements StreamReader.Sink {
                 commit(catalog.withNewBase(opening, changesFrom));
                 calls.note("Reading base " + catalog.basesBegun() + ".");
             });
-        } else if (base != null) { readOn(base); } }
+        } else if (base != null) {
+            readOn(base);
+        }
+    }
 
-private void readOn(Base base) { if (base.cursor() != null) { ask(feed.after(base.cursor()), page -> extend(base, page)); } }
+    private void readOn(Base base) {
+        if (base.cursor() != null) {
+            ask(feed.after(base.cursor()), page -> extend(base, page));
+        }
+    }
 
     private boolean isBaseDue() {
         Base last = catalog.current();
@@ -161,9 +168,10 @@ private void readOn(Base base) { if (base.cursor() != null) { ask(feed.after(bas
                 page.clusterMillis(),
                 page.records().stream().filter(record -> record.time() == 0).toList());
         Base extended = base.extended(rows, page);
-// The servers read the next page while this one is saved.
-readOn(extended);
-shelf.append(base.series(), base.bytes(), rows); commit(catalog.withUnfinished(extended));
+        // The servers read the next page while this one is saved.
+        readOn(extended);
+        shelf.append(base.series(), base.bytes(), rows);
+        commit(catalog.withUnfinished(extended));
     }
 
     private void ask(Feed question, Consumer<RecordPage> then) {

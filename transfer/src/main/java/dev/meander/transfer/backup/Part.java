@@ -2,7 +2,6 @@ package dev.meander.transfer.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Comparators;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -11,12 +10,10 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.meander.client.Item;
-import dev.meander.client.Write;
 import dev.meander.geo.Geometry;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
-import dev.meander.protocol.RequestLimits;
 import dev.meander.transfer.Row;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;
@@ -123,8 +120,8 @@ record Part(Path file, String identity) {
         value = geometry == null ? value : Arrays.copyOf(value, end);
         Map<String, Object> fields =
                 attributes.length == 0 ? Map.of() : Attributes.fields(attributes, 0, attributes.length);
-Duration left = millis == 0 ? null : Duration.ofMillis(millis);
-return Source.row(number, layer, new Item(layer, id, lat, lon, value, 0, fields, left, geometry));
+        Duration left = millis == 0 ? null : Duration.ofMillis(millis);
+        return Source.row(number, layer, new Item(layer, id, lat, lon, value, 0, fields, left, geometry));
     }
 
     private Hasher hasher() {
