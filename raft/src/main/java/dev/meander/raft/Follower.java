@@ -1,5 +1,6 @@
 package dev.meander.raft;
 
+import org.jspecify.annotations.Nullable;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayDeque;
 
@@ -112,6 +113,40 @@ final class Follower {
 
     private boolean mayTake(Offer offer) {
         return offer.index <= synced() && (!offer.needsThird || offer.index <= receivedByThird);
+    }
+
+    /** Null unless it is steady. */
+    @Nullable
+    SteadyFollower steady() {
+        if (dropped
+                || matched != log.last()
+                || ledger.written() != log.last()
+                || !ledger.termIsDurable()
+                || ledger.isDoubtful()
+                || log.termAt(log.commit()) != ledger.term()) {
+            return null;
+        }
+        SteadyFollower steady = new SteadyFollower(this, log, ledger, outbox);
+        steady.receivedByThird = receivedByThird;
+        for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
+            if (offer.needsThird) {
+                steady.offeredWithThird = offer.index;
+            } else {
+                steady.offered = offer.index;
+            }
+        }
+        return steady;
+    }
+
+    void takeBack(SteadyFollower steady) {
+        matched = log.last();
+        receivedByThird = steady.receivedByThird;
+        if (steady.offered > log.commit()) {
+            offers.add(new Offer(steady.offered, false));
+        }
+        if (steady.offeredWithThird > Math.max(steady.offered, log.commit())) {
+            offers.add(new Offer(steady.offeredWithThird, true));
+        }
     }
 
     void flush(Output output) {

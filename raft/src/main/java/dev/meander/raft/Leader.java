@@ -141,6 +141,8 @@ final class Leader {
     void tick() {
         tick++;
         lastAtTick = log.last();
+        // While it was steady, the gate was not asked.
+        advanceCommit();
         for (Progress follower : followers) {
             follower.heartbeatDue = true;
         }
@@ -177,6 +179,32 @@ final class Leader {
 
     long offered() {
         return offered;
+    }
+
+    /** Null unless it is steady. Behind a gate, that takes both followers. */
+    @Nullable
+    SteadyLeader steady() {
+        if (followers.length != 2
+                || log.quorum().third(self, followers[0].replica) != followers[1].replica
+                || successor != null
+                || log.commit() < termStart
+                || ledger.written() != log.last()) {
+            return null;
+        }
+        long sent =
+                offers == Offers.WITH_ENTRIES ? Math.max(followers[0].previous(), followers[1].previous()) : log.last();
+        SteadyLeader.Other first = steady(followers[0], sent);
+        SteadyLeader.Other second = steady(followers[1], sent);
+        return first == null || second == null || sent < termStart
+                ? null
+                : new SteadyLeader(this, log, ledger, outbox, offers, isGated(), sent, first, second);
+    }
+
+    private SteadyLeader.@Nullable Other steady(Progress follower, long sent) {
+        boolean waits = follower.previous() < log.base() || !follower.mayAppend();
+        return (waits ? !isGated() : !follower.probing() && follower.previous() == sent)
+                ? new SteadyLeader.Other(follower, !waits, thirdFor(follower))
+                : null;
     }
 
     void onReply(Message reply) {
@@ -301,10 +329,14 @@ final class Leader {
         return offers != Offers.NONE && isGated() ? log.quorum().third(self, follower.replica) : 0;
     }
 
+    void offered(Progress follower, long index) {
+        follower.offered = Math.max(follower.offered, index);
+        offered = Math.max(offered, index);
+    }
+
     private Message withOffer(Message append, Progress follower, long sent) {
         long synced = offerable(follower, sent);
-        follower.offered = Math.max(follower.offered, synced);
-        offered = Math.max(offered, synced);
+        offered(follower, synced);
         append.synced = synced;
         append.third = thirdFor(follower);
         return append;

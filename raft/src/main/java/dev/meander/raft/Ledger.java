@@ -136,6 +136,16 @@ final class Ledger {
         }
     }
 
+    /** The owner has handed the last entries to the disk by itself. */
+    void loggedAll() {
+        written = log.last();
+    }
+
+    /** It has synced such an entry, which was logged in this term. */
+    void synced(long index) {
+        durable = Math.max(durable, index);
+    }
+
     private void forgetAfter(long index) {
         written = Math.min(written, index);
         durable = Math.min(durable, index);

@@ -20,6 +20,9 @@ public final class Raft {
     private final Ledger ledger;
     private final Roles roles;
 
+    /** While there is one, the ledger and the role lack what it has done. */
+    private @Nullable Steady steady;
+
     /** All of {@code state} is durable, and its base is committed and applied. A sole voter leads after one sync. */
     public Raft(
             long range, long self, RaftState state, Members membersAtBase, int electionTicks, RandomGenerator random) {
@@ -40,6 +43,7 @@ public final class Raft {
     }
 
     public void tick() {
+        endSteady();
         ledger.tick();
         roles.tick();
     }
@@ -51,11 +55,13 @@ public final class Raft {
      * @param beatTicks the longest time between two such signs from a leader that is well
      */
     public void heard(long replica, int ticksAgo, int beatTicks) {
+        endSteady();
         roles.heard(replica, ticksAgo, beatTicks);
     }
 
     /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown or a round waits for it. */
     public void spareHeartbeat(long replica) {
+        endSteady();
         if (leading() != null) {
             leading().spareHeartbeat(replica);
         }
@@ -63,6 +69,7 @@ public final class Raft {
 
     /** Holds until it is set again, or this replica stops leading. */
     public void setOffers(Offers offers) {
+        endSteady();
         if (leading() != null) {
             leading().setOffers(offers);
         }
@@ -75,6 +82,7 @@ public final class Raft {
 
     /** Has a leader ask its {@link CommitGate} again. */
     public void advanceCommit() {
+        endSteady();
         if (leading() != null) {
             leading().advanceCommit();
         }
@@ -89,6 +97,7 @@ public final class Raft {
      * takes them for still on their way, so it sends no more than one window.
      */
     public void step(Message message, boolean hasRoom) {
+        endSteady();
         roles.step(message, hasRoom);
     }
 
@@ -99,12 +108,55 @@ public final class Raft {
 
     /** Emits everything that is due. A leader's appends leave in parallel with its own write. */
     public void flush(Output output) {
+        endSteady();
         roles.flush(output);
     }
 
     /** The change with this token, and all before it, are synced. */
     public void persisted(long token) {
+        endSteady();
         roles.persisted(token);
+    }
+
+    /** Null unless it leads and is steady. The offers are those of the last {@link #setOffers}. */
+    public @Nullable SteadyLeader steadyLeader() {
+        endSteady();
+        SteadyLeader leader = leading() == null ? null : leading().steady();
+        steady = leader;
+        return leader;
+    }
+
+    /** Null unless it follows and is steady. */
+    public @Nullable SteadyFollower steadyFollower() {
+        endSteady();
+        SteadyFollower follower =
+                roles.following() == null ? null : roles.following().steady();
+        steady = follower;
+        return follower;
+    }
+
+    /** Whether the last {@link Steady} has yet to end. */
+    public boolean isSteady() {
+        return steady != null;
+    }
+
+    public void endSteady() {
+        if (steady != null) {
+            steady.end();
+            steady = null;
+        }
+    }
+
+    /**
+     * As {@link Steady#synced}, for one of this term that has ended since. Once the term has changed, the index may be another entry's, and
+     * the write of the new term vouches for the log.
+     */
+    public void synced(long term, long index) {
+        endSteady();
+        if (term == ledger.term()) {
+            ledger.synced(index);
+            roles.afterSync();
+        }
     }
 
     /** For a checkpoint: the term, the vote, and the entries after {@code applied}. */
@@ -122,6 +174,7 @@ public final class Raft {
 
     /** Counts its vote like a {@linkplain #isDoubtful doubtful} one until it has caught up, or for at most this long. */
     public void doubtFor(int ticks) {
+        endSteady();
         ledger.doubtFor(ticks);
     }
 
@@ -132,6 +185,7 @@ public final class Raft {
 
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */
     public long propose(ByteString command, List<DiskProgress> hearsay) {
+        endSteady();
         return leading() == null || leading().transferring() ? 0 : leading().append(command, null, hearsay);
     }
 
@@ -143,6 +197,7 @@ public final class Raft {
      *     configuration
      */
     public long proposeMembers(Members members) {
+        endSteady();
         if (leading() == null
                 || leading().transferring()
                 || !log.membersCommitted()
@@ -157,6 +212,7 @@ public final class Raft {
 
     /** For an owner that has proof from outside the group that this very entry is committed. */
     public void learnCommit(long index) {
+        endSteady();
         if (index > lastIndex()) {
             throw new IllegalArgumentException("entry " + index + " is past the end of the log");
         }
@@ -165,6 +221,7 @@ public final class Raft {
 
     /** Drops the entries up to an applied index, except those that no flush has yet handed to the disk. */
     public void compact(long index) {
+        endSteady();
         log.compact(Math.min(index, Math.min(commit(), ledger.written())));
     }
 
@@ -173,6 +230,7 @@ public final class Raft {
      * snapshot is durable.
      */
     public void restore(long index, long term, Members members) {
+        endSteady();
         if (index <= commit()) {
             throw new IllegalArgumentException("snapshot " + index + " is not past commit " + commit());
         }
@@ -182,16 +240,19 @@ public final class Raft {
 
     /** Seeks the next term at once, without a pre-vote and whether or not there is a leader. */
     public void campaign() {
+        endSteady();
         roles.campaign();
     }
 
     /** Stops leading, as if it had lost its majority. */
     public void stepDown() {
+        endSteady();
         roles.stepDown();
     }
 
     /** Hands over to a voter once it has caught up, refusing proposals for at most an election time-out. */
     public void transferTo(long replica) {
+        endSteady();
         if (leading() != null) {
             leading().transferTo(replica);
         }
@@ -199,6 +260,7 @@ public final class Raft {
 
     /** Ends a transfer to that replica at the next tick, as if its time were up. */
     public void giveUpTransferTo(long replica) {
+        endSteady();
         if (leading() != null) {
             leading().giveUpTransferTo(replica);
         }
@@ -210,6 +272,7 @@ public final class Raft {
 
     /** Returns a fresh round, which the next flush sends out; or 0 if this replica does not lead. */
     public long confirm() {
+        endSteady();
         return leading() == null ? 0 : leading().confirm();
     }
 
@@ -253,6 +316,7 @@ public final class Raft {
 
     /** For a leader: its commit index, or higher where a follower may have committed by its own sync. */
     public long commitAnywhere() {
+        endSteady();
         return Math.max(commit(), leading() == null ? 0 : leading().offered());
     }
 
@@ -298,16 +362,19 @@ public final class Raft {
 
     /** The size of the entries that are neither committed nor known to be synced. */
     public long unsyncedBytes() {
+        endSteady();
         return log.bytes(Math.max(log.commit(), ledger.durable()), log.last());
     }
 
     /** The last index that this leader knows to be on a replica's disk. */
     public long match(long replica) {
+        endSteady();
         return leading() == null ? 0 : leading().match(replica);
     }
 
     /** The last index that this leader knows to be in a replica's log, synced or not. */
     public long received(long replica) {
+        endSteady();
         return leading() == null ? 0 : leading().received(replica);
     }
 
@@ -332,11 +399,13 @@ public final class Raft {
 
     /** Whether a replica's next entry is compacted away. A member that this leader added starts so. */
     public boolean needsSnapshot(long replica) {
+        endSteady();
         return leading() != null && leading().needsSnapshot(replica);
     }
 
     /** Resumes probing from a snapshot's index. If the replica has not restored it, it will need one again. */
     public void snapshotSent(long replica, long index) {
+        endSteady();
         if (leading() != null) {
             leading().snapshotSent(replica, index);
         }

@@ -125,6 +125,10 @@ final class Roles {
 
     void persisted(long token) {
         ledger.persisted(token);
+        afterSync();
+    }
+
+    void afterSync() {
         if (leading != null) {
             leading.advanceCommit();
         } else if (following != null) {
@@ -160,6 +164,12 @@ final class Roles {
     @Nullable
     Leader leading() {
         return leading;
+    }
+
+    /** Null unless this replica follows a leader. */
+    @Nullable
+    Follower following() {
+        return following;
     }
 
     boolean hasDroppedEntries() {

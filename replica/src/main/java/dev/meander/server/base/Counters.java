@@ -67,6 +67,7 @@ public final class Counters {
         HISTORY_BLOCKS_DAMAGED,
         APPLIES_BESIDE_LOOP,
         APPENDS_SYNCED_FIRST,
+        ENTRIES_STREAMED,
         LOG_BATCHES,
         PEER_BATCHES,
         CHECKPOINTS

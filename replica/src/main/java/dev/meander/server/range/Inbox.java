@@ -1,5 +1,7 @@
 package dev.meander.server.range;
 
+import dev.meander.server.transport.Stream;
+import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Message;
@@ -45,6 +47,9 @@ final class Inbox implements Frames.Reader {
     /** A new range's first election often arrives a moment before the split has been applied and saved here. */
     private final Map<Long, Early> early = new HashMap<>();
 
+    /** Of the batch that is being read. */
+    private long sender;
+
     Inbox(
             Services services,
             ReplicaTable table,
@@ -63,6 +68,7 @@ final class Inbox implements Frames.Reader {
     }
 
     void deliver(PeerBatch batch) {
+        sender = batch.getFrom();
         Frames.read(batch, this);
         if (!rollback.confirmed()) {
             return;
@@ -100,7 +106,7 @@ final class Inbox implements Frames.Reader {
                 replica.leadership().ifPresent(leader -> leader.declinedBy(declined.getReplica()));
             }
         }
-        batch.getMergesList().forEach(signal -> deliver(signal, batch.getFrom()));
+        batch.getMergesList().forEach(this::deliver);
     }
 
     @Override
@@ -121,7 +127,25 @@ final class Inbox implements Frames.Reader {
         }
     }
 
-    private void deliver(MergeSignal signal, long sender) {
+    @Override
+    public void record(boolean ground, long number, Message append, ByteString logged) {
+        rollback.hear(append.entries.getFirst().hearsay);
+        if (rollback.confirmed()) {
+            Replica replica = table.get(append.range);
+            if (replica == null || replica.self() != append.to || !replica.following.take(peers.stream(sender, ground), number, append, logged)) {
+                deliver(append);
+            }
+        }
+    }
+
+    @Override
+    public void count(boolean ground, Stream.Count count, long firstNumber, int records) {
+        if (rollback.confirmed()) {
+            peers.stream(sender, ground).take(count, firstNumber, records);
+        }
+    }
+
+    private void deliver(MergeSignal signal) {
         Replica replica = table.get(signal.getKind() == MergeSignal.Kind.FROZEN ? signal.getLeft() : signal.getRight());
         if (replica == null) {
             return;
@@ -146,7 +170,7 @@ final class Inbox implements Frames.Reader {
                 && !membership.mayLead(replica, services.loop().nanos())) {
             return;
         }
-        long sender = Ids.nodeOf(message.from);
+        long from = Ids.nodeOf(message.from);
         if (replica != null && message.type == RaftMessage.Type.CAMPAIGN_NOW && !mayServe(replica)) {
             replica.decline(message);
             return;
@@ -159,17 +183,19 @@ final class Inbox implements Frames.Reader {
         if (replica == null) {
             if (!lifecycle.displacement.isGone(message.range, message.to)) {
                 keep(message);
-                peers.to(sender)
+                peers.to(from)
                         .addAbsent(Absent.newBuilder().setRange(message.range).setReplica(message.to));
             }
         } else if (replica.self() == message.to) {
             if (replica.status == Status.ACTIVE) {
-                replica.receive(message);
+                if (!replica.following.take(message)) {
+                    replica.receive(message);
+                }
             } else {
                 keep(message);
             }
             if (message.type == RaftMessage.Type.PRE_VOTE && !Wire.isMember(replica.descriptor(), message.from)) {
-                peers.to(sender).addHints(replica.hint());
+                peers.to(from).addHints(replica.hint());
             }
         }
     }

@@ -16,11 +16,14 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The format of a batch's {@code frame}: Raft's messages, and readers' reports of what they have applied, back to back. Each begins with
- * its kind, which is the number of a {@link RaftMessage.Type} or else {@link #APPLIED}. Ids have 8 bytes, and other numbers are varints.
+ * The format of a batch's {@code frame}: Raft's messages, readers' reports of what they have applied, and the records and counts of a {@link Stream}, back to back. Each begins with
+ * its kind, which is the number of a {@link RaftMessage.Type} or else one from {@link #APPLIED} on. Ids have 8 bytes, and other numbers are varints.
  */
 public final class Frames {
     private static final int APPLIED = 64;
+    private static final int RECORD = 65;
+    private static final int COUNT = 66;
+    private static final Stream.Count[] COUNTS = Stream.Count.values();
 
     // A message's flags. The last two say which further numbers it has.
     private static final int REJECTED = 1;
@@ -36,6 +39,11 @@ public final class Frames {
 
         /** As a {@link ReaderReport} with only these fields. */
         void applied(long range, long from, long term, long index);
+
+        /** The append has one entry, and {@code logged} is that as the log has it. */
+        void record(boolean ground, long number, Message append, ByteString logged);
+
+        void count(boolean ground, Stream.Count count, long firstNumber, int records);
     }
 
     private Frames() {}
@@ -50,6 +58,10 @@ public final class Frames {
                 int kind = in.readRawVarint32();
                 if (kind == APPLIED) {
                     reader.applied(in.readFixed64(), in.readFixed64(), in.readUInt64(), in.readUInt64());
+                } else if (kind == RECORD) {
+                    readRecord(in, reader);
+                } else if (kind == COUNT) {
+                    reader.count(in.readBool(), COUNTS[in.readRawVarint32()], in.readFixed64(), in.readRawVarint32());
                 } else {
                     reader.message(readMessage(RaftMessage.Type.forNumber(kind), in));
                 }
@@ -67,9 +79,48 @@ public final class Frames {
         out.putVarint(index);
     }
 
+    static void writeCount(boolean ground, Stream.Count count, long firstNumber, int records, ByteSink out) {
+        out.putVarint(COUNT);
+        out.putVarint(ground ? 1 : 0);
+        out.putVarint(count.ordinal());
+        out.putFixed(firstNumber);
+        out.putVarint(records);
+    }
+
+    /** {@code logged} ends in the command of the append's one entry. */
+    static void writeRecord(boolean ground, long number, Message append, ByteString logged, ByteSink out) {
+        Entry entry = append.entries.getFirst();
+        out.putVarint(RECORD);
+        out.putVarint(ground ? 1 : 0);
+        out.putFixed(number);
+        writeHead(append, out);
+        out.putBytes(logged);
+        out.putVarint(entry.command.size());
+        out.putVarint(entry.hearsay.size());
+        write(entry.hearsay, out);
+    }
+
+    private static void readRecord(CodedInputStream in, Reader reader) throws IOException {
+        boolean ground = in.readBool();
+        long number = in.readFixed64();
+        Message append = readHead(RaftMessage.Type.APPEND, in);
+        ByteString logged = in.readBytes();
+        ByteString command = logged.substring(logged.size() - in.readRawVarint32());
+        append.entries = List.of(new Entry(append.term, command, null, readHearsay(in.readRawVarint32(), in)));
+        reader.record(ground, number, append, logged);
+    }
+
     static void write(Message message, ByteSink out) {
-        boolean hasRest = (message.round | message.epoch | message.mark | message.unbackedNanos) != 0;
         out.putVarint(message.type.getNumber());
+        writeHead(message, out);
+        out.putVarint(message.entries.size());
+        for (int i = 0; i < message.entries.size(); i++) {
+            write(message.entries.get(i), out);
+        }
+    }
+
+    private static void writeHead(Message message, ByteSink out) {
+        boolean hasRest = (message.round | message.epoch | message.mark | message.unbackedNanos) != 0;
         out.putFixed(message.range);
         out.putFixed(message.from);
         out.putFixed(message.to);
@@ -96,13 +147,9 @@ public final class Frames {
             out.putFixed(message.mark);
             out.putVarint(message.unbackedNanos);
         }
-        out.putVarint(message.entries.size());
-        for (int i = 0; i < message.entries.size(); i++) {
-            write(message.entries.get(i), out);
-        }
     }
 
-    private static Message readMessage(RaftMessage.Type type, CodedInputStream in) throws IOException {
+    private static Message readHead(RaftMessage.Type type, CodedInputStream in) throws IOException {
         Message message = new Message(type, in.readFixed64(), in.readFixed64(), in.readFixed64(), in.readUInt64());
         int flags = in.readRawVarint32();
         message.rejected = (flags & REJECTED) != 0;
@@ -125,6 +172,11 @@ public final class Frames {
             message.mark = in.readFixed64();
             message.unbackedNanos = in.readUInt64();
         }
+        return message;
+    }
+
+    private static Message readMessage(RaftMessage.Type type, CodedInputStream in) throws IOException {
+        Message message = readHead(type, in);
         int count = in.readRawVarint32();
         if (count == 1) {
             message.entries = List.of(readEntry(in));
@@ -145,8 +197,12 @@ public final class Frames {
         if (entry.members != null) {
             out.putBytes(entry.members.toByteString());
         }
-        for (int i = 0; i < entry.hearsay.size(); i++) {
-            DiskProgress disk = entry.hearsay.get(i);
+        write(entry.hearsay, out);
+    }
+
+    private static void write(List<DiskProgress> hearsay, ByteSink out) {
+        for (int i = 0; i < hearsay.size(); i++) {
+            DiskProgress disk = hearsay.get(i);
             out.putFixed(disk.getNode());
             out.putFixed(disk.getBoot());
             out.putVarint(disk.getSyncsAtBoot());
@@ -160,7 +216,11 @@ public final class Frames {
         ByteString command = in.readBytes();
         int parts = in.readRawVarint32();
         Members members = (parts & 1) == 0 ? null : Members.parseFrom(in.readBytes());
-        DiskProgress[] hearsay = new DiskProgress[parts >> 1];
+        return new Entry(term, command, members, readHearsay(parts >> 1, in));
+    }
+
+    private static List<DiskProgress> readHearsay(int count, CodedInputStream in) throws IOException {
+        DiskProgress[] hearsay = new DiskProgress[count];
         for (int i = 0; i < hearsay.length; i++) {
             hearsay[i] = DiskProgress.newBuilder()
                     .setNode(in.readFixed64())
@@ -169,6 +229,6 @@ public final class Frames {
                     .setSyncs(in.readUInt64())
                     .build();
         }
-        return new Entry(term, command, members, hearsay.length == 0 ? List.of() : Arrays.asList(hearsay));
+        return count == 0 ? List.of() : Arrays.asList(hearsay);
     }
 }

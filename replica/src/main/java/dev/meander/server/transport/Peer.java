@@ -22,6 +22,14 @@ final class Peer implements Quiescence.Peer {
 
     PeerBatch.@Nullable Builder batch;
     final ByteSink frame = new ByteSink();
+
+    // Made when they are first needed.
+    @Nullable
+    Stream homes;
+
+    @Nullable
+    Stream ground;
+
     int batchBytes;
     boolean hasVote;
     /** The batch goes with the next round. */

@@ -174,7 +174,27 @@ public final class Peers {
         }
     }
 
-    private boolean hasFrames() {
+    /** Only while {@link #hasFrames}. */
+    public Stream stream(long node, boolean ground) {
+        Peer peer = get(node);
+        if (peer.homes == null || peer.ground == null) {
+            peer.homes = newStream(peer, false);
+            peer.ground = newStream(peer, true);
+        }
+        return ground ? peer.ground : peer.homes;
+    }
+
+    private Stream newStream(Peer peer, boolean ground) {
+        return new Stream(ground, services.loop().random(), peer.frame, urgency -> {
+            batch(peer, urgency);
+            if (peer.frame.size() > MAX_BATCH_BYTES) {
+                transmit(peer);
+            }
+        });
+    }
+
+    /** Whether all servers can read frames, and so streams. */
+    public boolean hasFrames() {
         return services.version().current() >= Protocol.SINCE_0_7;
     }
 
@@ -302,6 +322,10 @@ public final class Peers {
             if (peer.dueOnTick || peer.isBeatDue(nowNanos, tick)) {
                 batch(peer, Urgency.ROUND);
             }
+            if (peer.homes != null && peer.ground != null && tick % intervals.election() == 0) {
+                peer.homes.forgetOld();
+                peer.ground.forgetOld();
+            }
             calm &= peer.takeCalm(tick);
             failedNanos = peer.silentTicks(tick) == intervals.election() ? nowNanos : failedNanos;
             if (peer.silentTicks(tick) * tickNanos > 2 * RECONNECT_NANOS
@@ -374,6 +398,10 @@ public final class Peers {
         peer.batchBytes = 0;
         boolean hasVote = peer.hasVote;
         peer.hasVote = false;
+        if (peer.homes != null && peer.ground != null) {
+            peer.homes.writeCounts();
+            peer.ground.writeCounts();
+        }
         byte[] frame = peer.frame.take();
         peer.dueOnTick = false;
         String address = services.addressOf(peer.node);

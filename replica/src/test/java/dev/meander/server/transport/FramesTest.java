@@ -21,7 +21,7 @@ class FramesTest {
 
     /** It fills the messages by their descriptor, so it fails for a new field that the flat forms lack. */
     @Test
-    void aFrameGivesBackEveryFieldOfItsMessagesAndReportsInOrder() {
+    void aFrameGivesBackEveryFieldOfAllItsPartsInOrder() {
         List<Object> written = new ArrayList<>();
         ByteSink frame = new ByteSink();
         for (int i = 0; i < 2000; i++) {
@@ -29,7 +29,7 @@ class FramesTest {
             Frames.write(Message.of(message), frame);
             List<Long> report = List.of(number(), number(), number(), number());
             Frames.writeApplied(report.get(0), report.get(1), report.get(2), report.get(3), frame);
-            written.addAll(List.of(message, report));
+            written.addAll(List.of(message, report, writeRecord(frame), writeCount(frame)));
         }
 
         List<Object> read = new ArrayList<>();
@@ -47,9 +47,39 @@ class FramesTest {
                     public void applied(long range, long from, long term, long index) {
                         read.add(List.of(range, from, term, index));
                     }
+
+                    @Override
+                    public void record(boolean ground, long number, Message append, ByteString logged) {
+                        read.add(List.of(ground, number, append.toWire(), logged));
+                    }
+
+                    @Override
+                    public void count(boolean ground, Stream.Count count, long firstNumber, int records) {
+                        read.add(List.of(ground, count, firstNumber, records));
+                    }
                 });
 
         assertThat(read).isEqualTo(written);
+    }
+
+    private List<Object> writeRecord(ByteSink frame) {
+        RaftMessage.Builder append = message().toBuilder().setType(RaftMessage.Type.APPEND).clearEntries();
+        LogEntry entry = entry().toBuilder().setTerm(append.getTerm()).clearMembers().build();
+        append.addEntries(entry);
+        ByteString logged = ByteString.copyFromUtf8("head").concat(entry.getCommand());
+        boolean ground = random.nextBoolean();
+        long number = random.nextLong();
+        Frames.writeRecord(ground, number, Message.of(append.build()), logged, frame);
+        return List.of(ground, number, append.build(), logged);
+    }
+
+    private List<Object> writeCount(ByteSink frame) {
+        boolean ground = random.nextBoolean();
+        Stream.Count count = Stream.Count.values()[random.nextInt(3)];
+        long first = random.nextLong();
+        int records = random.nextInt(1, 1000);
+        Frames.writeCount(ground, count, first, records, frame);
+        return List.of(ground, count, first, records);
     }
 
     private RaftMessage message() {

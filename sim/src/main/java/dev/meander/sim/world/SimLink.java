@@ -115,7 +115,7 @@ final class SimLink implements Link {
         remote.tunnel.charge(bytes.length, sentAt == world.now());
         sentAt = world.now();
         if (!network.taps.isEmpty()) {
-            for (Message readable : StepBundle.spellOut(Unframed.of(message))) {
+            for (Message readable : StepBundle.spellOut(network.unframed.of(message))) {
                 network.taps.forEach(tap -> tap.sent(loop.computer, remote, readable));
             }
         }
@@ -277,8 +277,8 @@ final class SimLink implements Link {
         }
     }
 
-    private static String text(Message message) {
-        return StepBundle.spellOut(Unframed.of(message)).stream()
+    private String text(Message message) {
+        return StepBundle.spellOut(network.unframed.of(message)).stream()
                 .map(TextFormat.printer().emittingSingleLine(true)::printToString)
                 .collect(Collectors.joining(" + "));
     }

@@ -52,6 +52,7 @@ public final class SimNetwork {
     final int bufferBytes;
     final List<Tap> taps = new ArrayList<>();
     boolean flatFrames = true;
+    final Unframed unframed = new Unframed();
     UnaryOperator<Message> censor = UnaryOperator.identity();
     final Set<SimLink> links = new LinkedHashSet<>();
     private final Set<SimLink> blocked = new LinkedHashSet<>();
@@ -140,7 +141,7 @@ public final class SimNetwork {
     /** From now on every message is sent as this leaves it, so that a scenario can lose just a part of a batch. */
     public void setCensor(UnaryOperator<Message> censor) {
         this.censor = message -> {
-            Message readable = Unframed.of(message);
+            Message readable = unframed.of(message);
             Message censored = censor.apply(readable);
             return censored.equals(readable) ? message : censored;
         };

@@ -1,5 +1,6 @@
 package dev.meander.server.range.core;
 
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.LEASES_WAITED_OUT;
 import static dev.meander.server.base.Counters.Event.READERS_DROPPED;
@@ -200,7 +201,10 @@ public final class Leadership {
             return false;
         }
         Command command = history.mark(unmarked);
-        long index = raft.propose(command.toByteString(), List.copyOf(hearsay));
+        ByteString bytes = command.toByteString();
+        List<DiskProgress> disks = List.copyOf(hearsay);
+        long streamed = command.hasSteps() || command.hasHome() ? replica.leading.propose(bytes, disks) : 0;
+        long index = streamed != 0 ? streamed : raft.propose(bytes, disks);
         if (index != 0) {
             hearsay.clear();
             history.proposed(command, index);
@@ -208,7 +212,9 @@ public final class Leadership {
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
             batcher.proposed();
-            replica.wake();
+            if (streamed == 0) {
+                replica.wake();
+            }
         }
         return index != 0;
     }
@@ -413,7 +419,7 @@ public final class Leadership {
     /** The reader has applied the log so far, in this term. */
     public void appliedBy(long reader, long index) {
         grantor.appliedBy(reader, index);
-        replica.wake();
+        replica.nudge();
     }
 
     public void receive(ReaderReport report) {

@@ -125,6 +125,15 @@ public final class LogBudget {
             return room;
         }
 
+        /** For a steady follower, which has no more than the first half. The bytes count as waiting until the next {@link #settle}. */
+        boolean take(long bytes) {
+            boolean room = fits(waiting, heap.waitingEntries(), true)
+                    && !isDiskBehind.getAsBoolean()
+                    && fitsOnDisk.test(waiting + bytes);
+            charge(ownWaiting + (room ? bytes : 0), ownStranded, ownKept);
+            return room;
+        }
+
         /** For a leader that has so much proposed and not yet applied. */
         boolean mayPropose(long unappliedBytes) {
             return unappliedBytes <= heap.proposalsOfOneRange()

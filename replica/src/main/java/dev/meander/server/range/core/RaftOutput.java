@@ -1,5 +1,11 @@
 package dev.meander.server.range.core;
 
+import org.jspecify.annotations.Nullable;
+import dev.meander.server.range.stream.StreamHost;
+import dev.meander.raft.SteadyFollower;
+import dev.meander.raft.SteadyLeader;
+import dev.meander.raft.Entry;
+import com.google.protobuf.ByteString;
 import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
 
 import dev.meander.protocol.RangeKind;
@@ -15,7 +21,7 @@ import dev.meander.server.transport.Peers;
 import dev.meander.wire.RaftMessage;
 
 /** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
-final class RaftOutput implements Output {
+final class RaftOutput implements Output, StreamHost {
     private static final long MAX_BEHIND_BYTES = 4 << 20;
     private static final long SLOW_TRIP_NANOS = 1_000_000;
     private static final long QUICK_SYNC_NANOS = 5_000_000;
@@ -144,10 +150,14 @@ final class RaftOutput implements Output {
 
     /** The other follower takes over as soon as it is ahead, which its batches let it be within two ticks. */
     private boolean isPrompt(long follower) {
+        preferIfAhead(follower);
+        return follower == promptFollower || !raft.isQuorumWith(promptFollower);
+    }
+
+    private void preferIfAhead(long follower) {
         if (raft.match(follower) > raft.match(promptFollower)) {
             promptFollower = follower;
         }
-        return follower == promptFollower || !raft.isQuorumWith(promptFollower);
     }
 
     @Override
@@ -161,6 +171,89 @@ final class RaftOutput implements Output {
             }
             replica.wake();
         }));
+    }
+
+    @Override
+    public boolean isActive() {
+        return replica.status == Replica.Status.ACTIVE;
+    }
+
+    @Override
+    public @Nullable SteadyLeader joinAsLeader() {
+        if (!mayJoin()
+                || replica.leadership().filter(Leadership::isSteady).isEmpty()
+                || (replica.pairGate.isOn() && !replica.pairGate.expectsAll())) {
+            return null;
+        }
+        offers = offers();
+        raft.setOffers(offers);
+        for (long voter : raft.members().getVotersList()) {
+            if (voter != replica.self()) {
+                preferIfAhead(voter);
+            }
+        }
+        return raft.steadyLeader();
+    }
+
+    @Override
+    public @Nullable SteadyFollower joinAsFollower() {
+        return mayJoin() && !isWithholding() && !isBehind() ? raft.steadyFollower() : null;
+    }
+
+    /** Ground that has to read before it applies may take long, and Raft's replies do not wait for that. */
+    private boolean mayJoin() {
+        host.stir(replica);
+        return isActive()
+                && peers.hasFrames()
+                && !replica.isQuarantined()
+                && (replica.kind() == RangeKind.HOME || replica.changingState().resident());
+    }
+
+    @Override
+    public boolean isHurried(long follower) {
+        return follower == promptFollower || promptFollower == 0;
+    }
+
+    @Override
+    public boolean takeRoom(int bytes) {
+        return replica.account.take(bytes);
+    }
+
+    @Override
+    public ByteString frame(long index, Entry entry) {
+        return store.frame(replica.id(), index, entry);
+    }
+
+    @Override
+    public void log(ByteString record, Runnable synced) {
+        store.log(replica, record, syncMonitor.watch(synced));
+    }
+
+    @Override
+    public void heardLeader(Message append) {
+        replica.heardLeader(append);
+    }
+
+    @Override
+    public void receive(Message message) {
+        if (isActive()) {
+            replica.receive(message);
+        }
+    }
+
+    @Override
+    public void appliedBy(long reader, long index) {
+        replica.leadership().ifPresent(leader -> leader.appliedBy(reader, index));
+    }
+
+    @Override
+    public void wake() {
+        replica.wake();
+    }
+
+    @Override
+    public void nudge() {
+        replica.nudge();
     }
 
     boolean isWithholding() {

@@ -1,5 +1,7 @@
 package dev.meander.server.range.core;
 
+import dev.meander.server.range.stream.LeadingStream;
+import dev.meander.server.range.stream.FollowingStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.meander.geo.Circle;
@@ -64,6 +66,8 @@ public final class Replica implements Member {
     private final Caretaker caretaker;
     final Confirmations confirmations = new Confirmations(this);
     final Quiescence quiescence;
+    final LeadingStream leading;
+    public final FollowingStream following;
     public final PairGate pairGate;
     public final LeaseHolder lease;
     public final LogTruncation logTruncation;
@@ -76,6 +80,9 @@ public final class Replica implements Member {
     private long leaderLogBase;
     private long tickedIndex;
     private int holdChanges;
+
+    /** Something has happened since its last turn that a stream has not dealt with. */
+    private boolean disturbed;
 
     public Status status;
     /** The generation that was read from the disk, or that of the last freeze to be safe there. */
@@ -125,6 +132,8 @@ public final class Replica implements Member {
         this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
+        this.leading = new LeadingStream(this, raftOutput, peers, services.counters());
+        this.following = new FollowingStream(this, raftOutput, services.counters());
         this.caretaker =
                 new Caretaker(this, () -> this.status == Status.ACTIVE && replicated(), quiescence, applier::commandAt);
         this.role = new RoleTracker(this, parts);
@@ -385,6 +394,12 @@ public final class Replica implements Member {
     }
 
     public void wake() {
+        disturbed = true;
+        nudge();
+    }
+
+    /** As {@link #wake}, when the only news is that more is committed, applied or complete. */
+    void nudge() {
         host.stir(this);
         host.wake(this);
     }
@@ -426,13 +441,17 @@ public final class Replica implements Member {
         quiescence.received(message, peers.ticks());
         raftOutput.received(message);
         if (message.from == raft.leader()) {
-            complete = Math.max(complete, message.complete);
-            leaderLogBase = message.logBase;
+            heardLeader(message);
             if (message.type == RaftMessage.Type.HEARTBEAT && kind == RangeKind.GROUND) {
                 lease.heard(message);
             }
         }
         wake();
+    }
+
+    void heardLeader(Message message) {
+        complete = Math.max(complete, message.complete);
+        leaderLogBase = message.logBase;
     }
 
     public void tick(long nowNanos) {
@@ -455,6 +474,7 @@ public final class Replica implements Member {
             raft.compact(dropTo);
         }
         settleAccount();
+        disturbed = true;
         host.wake(this);
         idle = settled && tickedIndex == applied() && tickedIndex == raft.lastIndex();
         tickedIndex = raft.lastIndex();
@@ -478,6 +498,15 @@ public final class Replica implements Member {
     /** Does all that the last inputs have made possible. */
     public void advance() {
         long now = services.loop().nanos();
+        if (!disturbed && raft.isSteady()) {
+            applier.applyCommitted(now);
+            if (status == Status.ACTIVE) {
+                finishEntries(now);
+                leading.flush();
+            }
+            return;
+        }
+        disturbed = false;
         quiescence.follow();
         role.follow(now);
         pairGate.review();
@@ -487,12 +516,16 @@ public final class Replica implements Member {
             return;
         }
         raftOutput.releaseIfCaughtUp();
-        complete = Math.max(complete, role.lead(now));
-        applier.progressed(complete, now);
+        finishEntries(now);
+        raftOutput.flush();
+    }
+
+    private void finishEntries(long nowNanos) {
+        complete = Math.max(complete, role.lead(nowNanos));
+        applier.progressed(complete, nowNanos);
         if (kind == RangeKind.GROUND) {
             lease.progressed();
         }
-        raftOutput.flush();
     }
 
     private void settleAccount() {
@@ -568,6 +601,7 @@ public final class Replica implements Member {
     /** Gives up its leadership and its ties. */
     public void resign() {
         finishApplying();
+        raft.endSteady();
         quiescence.cut();
         role.resign();
         settleAccount();
@@ -591,7 +625,9 @@ public final class Replica implements Member {
 
         @Override
         public void sendApplied(long leader) {
-            peers.sendApplied(Ids.nodeOf(leader), id(), self, raft.term(), applied());
+            if (!following.countApplied(applied())) {
+                peers.sendApplied(Ids.nodeOf(leader), id(), self, raft.term(), applied());
+            }
         }
     }
 }

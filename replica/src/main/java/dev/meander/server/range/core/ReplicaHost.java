@@ -1,5 +1,7 @@
 package dev.meander.server.range.core;
 
+import dev.meander.raft.Entry;
+import com.google.protobuf.ByteString;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.range.health.Quarantine;
@@ -49,6 +51,12 @@ public interface ReplicaHost extends PairGate.Records {
 
         /** Logs its term and vote, and its entries after this index. */
         void log(Replica replica, long after, Runnable synced);
+
+        /** One entry of a steady range as it is logged, which ends in its command. */
+        ByteString frame(long range, long index, Entry entry);
+
+        /** Logs what {@link #frame} has given on some server. */
+        void log(Replica replica, ByteString record, Runnable synced);
 
         /** Runs the task once everything so far is in a durable checkpoint. */
         void checkpointSoon(Runnable durable);

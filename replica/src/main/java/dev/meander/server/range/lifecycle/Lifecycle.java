@@ -99,6 +99,7 @@ public final class Lifecycle {
 
     public void activateOnceSaved(Replica replica, Runnable then) {
         replica.status = Status.UNSAVED;
+        replica.raft().endSteady();
         persistence.changed(replica);
         persistence.checkpointSoon(() -> {
             if (replica.status == Status.UNSAVED) {

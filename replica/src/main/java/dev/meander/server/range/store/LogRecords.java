@@ -1,5 +1,7 @@
 package dev.meander.server.range.store;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeMessageSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
@@ -37,12 +39,7 @@ final class LogRecords {
         for (long index = after + 1; index <= raft.lastIndex(); index++) {
             stateBytes += nestedBytes(bytesOf(raft.entry(index)));
         }
-        begin(
-                LogBatch.RECORDS_FIELD_NUMBER,
-                computeUInt64Size(LogBatch.Record.RANGE_FIELD_NUMBER, range) + nestedBytes(stateBytes));
-        put(LogBatch.Record.RANGE_FIELD_NUMBER, range);
-        begin(LogBatch.Record.CHANGE_FIELD_NUMBER, stateBytes);
-        put(RaftState.TERM_FIELD_NUMBER, raft.term());
+        beginRecord(range, stateBytes, raft.term());
         tag(RaftState.VOTE_FIELD_NUMBER, WIRETYPE_FIXED64);
         out.putFixed(raft.vote());
         put(RaftState.BASE_INDEX_FIELD_NUMBER, after);
@@ -52,10 +49,41 @@ final class LogRecords {
         }
     }
 
+    /** Adds an entry that follows one of its own term. It leaves the vote out, so the bytes are the same on all replicas. */
+    void add(long range, long index, Entry entry) {
+        int stateBytes = computeUInt64Size(RaftState.TERM_FIELD_NUMBER, entry.term)
+                + computeUInt64Size(RaftState.BASE_INDEX_FIELD_NUMBER, index - 1)
+                + computeUInt64Size(RaftState.BASE_TERM_FIELD_NUMBER, entry.term)
+                + nestedBytes(bytesOf(entry));
+        beginRecord(range, stateBytes, entry.term);
+        put(RaftState.BASE_INDEX_FIELD_NUMBER, index - 1);
+        put(RaftState.BASE_TERM_FIELD_NUMBER, entry.term);
+        put(entry);
+    }
+
+    /** Adds what another of these has given. */
+    void add(ByteString records) {
+        out.putRaw(records);
+    }
+
+    /** That leaves no records here. */
+    ByteString take() {
+        return UnsafeByteOperations.unsafeWrap(out.take());
+    }
+
     /** The whole batch. That leaves no records here. */
     byte[] takeWith(LogBatch rest) {
         out.putRaw(rest.toByteString());
         return out.take();
+    }
+
+    private void beginRecord(long range, int stateBytes, long term) {
+        begin(
+                LogBatch.RECORDS_FIELD_NUMBER,
+                computeUInt64Size(LogBatch.Record.RANGE_FIELD_NUMBER, range) + nestedBytes(stateBytes));
+        put(LogBatch.Record.RANGE_FIELD_NUMBER, range);
+        begin(LogBatch.Record.CHANGE_FIELD_NUMBER, stateBytes);
+        put(RaftState.TERM_FIELD_NUMBER, term);
     }
 
     private static int bytesOf(Entry entry) {

@@ -1,5 +1,7 @@
 package dev.meander.server.range.store;
 
+import dev.meander.raft.Entry;
+import com.google.protobuf.ByteString;
 import static dev.meander.server.base.Counters.Event.CHECKPOINTS;
 import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
@@ -78,6 +80,7 @@ public final class Persistence implements ReplicaHost.Store {
     private final List<Replica> changed = new ArrayList<>();
     private final PendingRecords pending = new PendingRecords();
     private final LogRecords records = new LogRecords();
+    private final LogRecords framer = new LogRecords();
     private final EntryRecords entries = new EntryRecords();
 
     /** By range: its replica at the last durable checkpoint, of those since the server started. */
@@ -267,11 +270,28 @@ public final class Persistence implements ReplicaHost.Store {
 
     @Override
     public void log(Replica replica, long after, Runnable synced) {
-        changed(replica);
         int before = records.bytes();
         records.add(replica.id(), replica.raft(), after);
+        logged(replica, records.bytes() - before, synced);
+    }
+
+    @Override
+    public ByteString frame(long range, long index, Entry entry) {
+        framer.add(range, index, entry);
+        return framer.take();
+    }
+
+    @Override
+    public void log(Replica replica, ByteString record, Runnable synced) {
+        records.add(record);
+        logged(replica, record.size(), synced);
+        flushSoon.run();
+    }
+
+    private void logged(Replica replica, int bytes, Runnable synced) {
+        changed(replica);
         onSynced.add(synced);
-        loggedBytes += records.bytes() - before;
+        loggedBytes += bytes;
         if (records.bytes() > MAX_LOG_BATCH_BYTES) {
             flushLog();
         }
