@@ -21,6 +21,7 @@ final class Meters {
             new Meter("ranges_filled_on_disk", Promise.DURABLE, "replicas that an import filled on disk, at least"),
             new Meter("applies_beside_loop", Promise.DURABLE, "batches that a helper thread applied, at least"),
             new Meter("appends_synced_first", Promise.DURABLE, "appends that a leader synced before sending, at least"),
+            new Meter("entries_streamed", Promise.DURABLE, "entries that a follower took from a stream, at least"),
             new Meter("ranges_evicted", Promise.EXACT, "replicas that had to leave memory, at least"),
             new Meter("block_reads", Promise.EXACT, "reads of cold pages from disk, at least"),
             new Meter("pages_evicted", Promise.EXACT, "pages that had to leave memory, at least"),

@@ -61,7 +61,6 @@ public final class Leadership {
 
     private static final class Proposal {
         final long index;
-        final long nanos;
         final Command command;
         final Consumer<@Nullable Object> complete;
         final Runnable lost;
@@ -69,9 +68,8 @@ public final class Leadership {
         @Nullable
         Object result;
 
-        Proposal(long index, long nanos, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+        Proposal(long index, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
             this.index = index;
-            this.nanos = nanos;
             this.command = command;
             this.complete = complete;
             this.lost = lost;
@@ -208,7 +206,7 @@ public final class Leadership {
         if (index != 0) {
             hearsay.clear();
             history.proposed(command, index);
-            unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
+            unapplied.add(new Proposal(index, command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
             batcher.proposed();
@@ -502,7 +500,7 @@ public final class Leadership {
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             release(proposal);
-            batcher.completed(nowNanos - proposal.nanos);
+            batcher.ended(1);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -579,7 +577,7 @@ public final class Leadership {
     }
 
     void end() {
-        batcher.lost(incomplete.size() + unapplied.size());
+        batcher.ended(incomplete.size() + unapplied.size());
         incomplete.forEach(this::release);
         unapplied.forEach(this::release);
         incomplete.forEach(proposal -> proposal.lost.run());
