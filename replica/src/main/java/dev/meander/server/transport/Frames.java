@@ -110,7 +110,7 @@ public final class Frames {
         reader.record(ground, number, append, logged);
     }
 
-    static void write(Message message, ByteSink out) {
+    public static void write(Message message, ByteSink out) {
         out.putVarint(message.type.getNumber());
         writeHead(message, out);
         out.putVarint(message.entries.size());

@@ -116,7 +116,7 @@ public final class Stream {
     private long period;
 
     /** {@code due} is told when the frame must leave. */
-    Stream(boolean ground, RandomGenerator random, ByteSink frame, Consumer<Urgency> due) {
+    public Stream(boolean ground, RandomGenerator random, ByteSink frame, Consumer<Urgency> due) {
         this.ground = ground;
         this.nextNumber = random.nextLong();
         this.frame = frame;
@@ -159,14 +159,14 @@ public final class Stream {
     }
 
     /** Just before the frame leaves. */
-    void writeCounts() {
+    public void writeCounts() {
         synced.write();
         applied.write();
         offered.write();
     }
 
     /** Forgets the records from before the last call. A count for them is then as good as lost. */
-    void forgetOld() {
+    public void forgetOld() {
         sent.forgetBefore(period);
         received.forgetBefore(period);
         period++;

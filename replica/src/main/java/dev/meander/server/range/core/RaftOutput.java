@@ -1,5 +1,7 @@
 package dev.meander.server.range.core;
 
+import dev.meander.protocol.Ids;
+import dev.meander.server.transport.Stream;
 import org.jspecify.annotations.Nullable;
 import dev.meander.server.range.stream.StreamHost;
 import dev.meander.raft.SteadyFollower;
@@ -207,6 +209,11 @@ final class RaftOutput implements Output, StreamHost {
                 && peers.hasFrames()
                 && !replica.isQuarantined()
                 && (replica.kind() == RangeKind.HOME || replica.changingState().resident());
+    }
+
+    @Override
+    public Stream streamTo(long follower) {
+        return peers.stream(Ids.nodeOf(follower), replica.kind() == RangeKind.GROUND);
     }
 
     @Override

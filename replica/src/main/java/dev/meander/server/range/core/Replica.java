@@ -132,7 +132,7 @@ public final class Replica implements Member {
         this.pairGate = new PairGate(this, host, peers, applier::commandAt, this::wake);
         raft.setGate(pairGate);
         this.raftOutput = new RaftOutput(this, parts);
-        this.leading = new LeadingStream(this, raftOutput, peers, services.counters());
+        this.leading = new LeadingStream(this, raftOutput, services.counters());
         this.following = new FollowingStream(this, raftOutput, services.counters());
         this.caretaker =
                 new Caretaker(this, () -> this.status == Status.ACTIVE && replicated(), quiescence, applier::commandAt);

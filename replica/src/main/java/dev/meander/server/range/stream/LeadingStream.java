@@ -3,7 +3,6 @@ package dev.meander.server.range.stream;
 import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
 
 import com.google.protobuf.ByteString;
-import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.raft.Entry;
 import dev.meander.raft.Message;
@@ -13,7 +12,6 @@ import dev.meander.raft.SteadyLeader;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Urgency;
-import dev.meander.server.transport.Peers;
 import dev.meander.server.transport.Stream;
 import dev.meander.wire.DiskProgress;
 import dev.meander.wire.RaftMessage;
@@ -31,16 +29,14 @@ public final class LeadingStream {
     private final Member replica;
     private final Raft raft;
     private final StreamHost host;
-    private final Peers peers;
     private final Counters counters;
     private final boolean ground;
     private @Nullable Joined joined;
 
-    public LeadingStream(Member replica, StreamHost host, Peers peers, Counters counters) {
+    public LeadingStream(Member replica, StreamHost host, Counters counters) {
         this.replica = replica;
         this.raft = replica.raft();
         this.host = host;
-        this.peers = peers;
         this.counters = counters;
         this.ground = RangeKind.of(replica.descriptor()) == RangeKind.GROUND;
     }
@@ -90,7 +86,7 @@ public final class LeadingStream {
     }
 
     private Stream streamTo(SteadyLeader.Other follower) {
-        return peers.stream(Ids.nodeOf(follower.replica), ground);
+        return host.streamTo(follower.replica);
     }
 
     /** An entry, until this server has synced it. */

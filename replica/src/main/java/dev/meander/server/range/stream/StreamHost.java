@@ -1,5 +1,6 @@
 package dev.meander.server.range.stream;
 
+import dev.meander.server.transport.Stream;
 import com.google.protobuf.ByteString;
 import dev.meander.raft.Entry;
 import dev.meander.raft.Message;
@@ -19,6 +20,9 @@ public interface StreamHost {
     /** Null unless it follows, is steady, and keeps up with applying. */
     @Nullable
     SteadyFollower joinAsFollower();
+
+    /** That of this kind of range, to the follower's server. */
+    Stream streamTo(long follower);
 
     /** For a home that syncs before it sends: whether this follower gets its entries at once, and not only each tick. */
     boolean isHurried(long follower);
