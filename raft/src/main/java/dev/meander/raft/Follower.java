@@ -115,11 +115,10 @@ final class Follower {
         return offer.index <= synced() && (!offer.needsThird || offer.index <= receivedByThird);
     }
 
-    /** Null unless it is steady. */
+    /** Null unless it is steady. All that follows a committed entry of this term is this leader's. */
     @Nullable
     SteadyFollower steady() {
         if (dropped
-                || matched != log.last()
                 || ledger.written() != log.last()
                 || !ledger.termIsDurable()
                 || ledger.isDoubtful()

@@ -23,16 +23,16 @@
  * messages may be lost, late or repeated as ever. The simulator spells streams out like that for its censors.
  *
  * <ol>
- *   <li><b>A follower takes a record only if it continues its log in its present term,</b> which is synced. Otherwise it could log an entry
- *       behind a gap, or of a leader that it has voted out. Any other record goes to Raft as an append, which answers for itself.
+ *   <li><b>A follower takes a record only if it continues its log in its present term,</b> and it knows of a commit in that term.
+ *       Otherwise it could log an entry behind a gap, behind one of an earlier leader, or of a leader that it has voted out. Any other record goes to Raft as an append, which answers for itself.
  *   <li><b>A count names its first number too, and covers only records of which it is true.</b> A record that was lost, refused or not yet
  *       applied ends one count, and the next begins after it. With a plain high-water mark, the next range's record would vouch for it. And
  *       so no range waits for another, and a lost count is only a lost reply, which heartbeats make good.
  *   <li><b>A record is counted as synced or offered only once the log has synced it, and only if its replica is still in that term.</b> The
  *       batch then carries a count of syncs that includes this one, as {@code server.rollback} needs. Within a term no entry is overwritten.
  *       After it, the index may be another entry's, which is not on the disk yet.
- *   <li><b>A count is taken only in the term of its record.</b> Otherwise a leader that is elected again takes the word about an old entry for one about
- *       the new entry at that index.
+ *   <li><b>A count is taken only in the term of its record.</b> Otherwise a follower takes a deposed leader's offer for one of the entry
+ *       that is at that index now.
  *   <li><b>A number is never used twice.</b> Each start of a server begins its streams at random numbers, as it does its epochs. Otherwise a late
  *       count for the last process would cover records of this one.
  *   <li><b>A record is counted as applied only once it is.</b> The count takes the place of the reader's report, and leaves when that would. Leases,

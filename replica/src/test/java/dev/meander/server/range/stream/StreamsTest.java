@@ -1,5 +1,8 @@
 package dev.meander.server.range.stream;
 
+import dev.meander.wire.RaftMessage;
+import dev.meander.raft.Message;
+import dev.meander.raft.Entry;
 import static dev.meander.server.base.Counters.Event.ENTRIES_STREAMED;
 import static dev.meander.server.range.stream.ModelServer.RANGES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +93,45 @@ class StreamsTest {
         assertThat(leader.raft.commit()).isEqualTo(leader.raft.lastIndex());
     }
 
+    @Test
+    void aLateRecordOfADeposedLeaderIsNotLogged() {
+        Model model = new Model(new Mode(Offers.AFTER_ENTRIES, false), 1);
+        model.away = 1;
+        model.write(model.copyOn(1));
+        model.write(model.copyOn(1));
+        model.copyOn(2).raft.campaign();
+        model.copyOn(2).wake();
+        model.settle();
+        long last = model.copyOn(3).raft.lastIndex();
+
+        model.late.forEach(model::deliver);
+
+        assertThat(model.copyOn(3).raft.lastIndex()).isEqualTo(last);
+    }
+
+    @Test
+    void aRecordDoesNotContinueEntriesOfAnEarlierTerm() {
+        Model model = new Model(new Mode(Offers.AFTER_ENTRIES, false), 1);
+        model.away = 1;
+        model.write(model.copyOn(1));
+        model.copyOn(2).raft.campaign();
+        model.copyOn(2).wake();
+        model.settle();
+        // The old leader hears of the new term, and keeps its own entry where the others have the term's first.
+        long last = model.copyOn(1).raft.lastIndex();
+        Message append = new Message(RaftMessage.Type.APPEND, 0, 2, 1, model.copyOn(2).raft.term());
+        model.copyOn(1).receive(append);
+        model.settle();
+        append.index = last;
+        append.logTerm = append.term;
+        Entry entry = new Entry(append.term, ByteString.copyFromUtf8("later"), null, List.of());
+        append.entries = List.of(entry);
+        Copy old = model.copyOn(1);
+
+        assertThat(old.following.take(old.streamTo(2), 1, append, old.frame(last + 1, entry)))
+                .isFalse();
+    }
+
     private static final class Model {
         private record Place(int range, long index) {}
 
@@ -136,6 +178,11 @@ class StreamsTest {
             return servers.stream()
                     .mapToLong(server -> server.counters.get(ENTRIES_STREAMED))
                     .sum();
+        }
+
+        /** Of the first range. */
+        Copy copyOn(int server) {
+            return servers.get(server - 1).copies.getFirst();
         }
 
         void write(Copy copy) {
