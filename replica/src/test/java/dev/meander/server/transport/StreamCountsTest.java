@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class StreamTest implements Frames.Reader {
+class StreamCountsTest implements Frames.Reader {
     private final ByteSink frame = new ByteSink();
     private final Stream stream = new Stream(true, new SplittableRandom(1), frame, _ -> {});
     private final List<Long> counted = new ArrayList<>();
