@@ -135,7 +135,11 @@ public final class Raft {
         return follower;
     }
 
-    /** Whether the last {@link Steady} has yet to end. */
+    /** Null once the last one has ended. */
+    public @Nullable Steady steady() {
+        return steady;
+    }
+
     public boolean isSteady() {
         return steady != null;
     }

@@ -1,5 +1,6 @@
 package dev.meander.server.range.core;
 
+import dev.meander.raft.Steady;
 import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.LEASES_WAITED_OUT;
@@ -102,6 +103,9 @@ public final class Leadership {
     private final long beganNanos;
     private OptionalLong orderedSuccessor = OptionalLong.empty();
     private long unappliedBytes;
+
+    /** The range and its peers were no obstacle while this lasted, which it does for a tick at most. */
+    private @Nullable Steady unobstructed;
     /** The last entry that changes the descriptor. One is proposed only when the one before it has been applied. */
     private long reshapeIndex;
 
@@ -137,6 +141,19 @@ public final class Leadership {
 
     /** Why no write should be proposed now, or null. */
     public @Nullable Failure obstacle() {
+        if (unobstructed != null
+                && !unobstructed.hasEnded()
+                && store.hasRoom()
+                && host.mayWrite(replica)
+                && replica.account.mayPropose(unappliedBytes)) {
+            return null;
+        }
+        Failure obstacle = findObstacle();
+        unobstructed = obstacle == null ? raft.steady() : null;
+        return obstacle;
+    }
+
+    private @Nullable Failure findObstacle() {
         if (!replica.replicated()) {
             return refusal(Failure.Code.UNAVAILABLE, "too_few_replicas", "has too few replicas to take writes");
         }

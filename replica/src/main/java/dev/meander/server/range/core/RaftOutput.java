@@ -89,7 +89,7 @@ final class RaftOutput implements Output, StreamHost {
         if (replica.pairGate.isOn() && !replica.pairGate.expectsAll()) {
             return Offers.NONE;
         }
-        if (syncMonitor.expectedNanos() < affordableSyncNanos()) {
+        if (syncsFirst()) {
             return Offers.WITH_ENTRIES;
         }
         // Only readers are waited for.
@@ -100,9 +100,10 @@ final class RaftOutput implements Output, StreamHost {
      * Syncing before sending costs the time of one sync, and saves half of the messages. That pays on a slow network, and
      * under load in a large cluster, where writes seldom share a message. See journal/thin-load.md.
      */
-    private long affordableSyncNanos() {
+    @Override
+    public boolean syncsFirst() {
         long roundTrip = peers.roundTripNanos();
-        return Math.max(
+        return syncMonitor.expectedNanos() < Math.max(
                 roundTrip > SLOW_TRIP_NANOS ? roundTrip : 0,
                 batcher.isOverlapping() && host.hasPairReports() ? QUICK_SYNC_NANOS : 0);
     }

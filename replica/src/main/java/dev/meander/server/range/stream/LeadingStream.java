@@ -43,6 +43,9 @@ public final class LeadingStream {
 
     /** Logs and sends a write, and returns its index; or 0 if that is left to Raft. */
     public long propose(ByteString command, List<DiskProgress> hearsay) {
+        if (joined != null && (joined.leader.offers == Offers.WITH_ENTRIES) != host.syncsFirst()) {
+            raft.endSteady();
+        }
         Joined steady = command.size() <= MAX_COMMAND_BYTES ? join() : null;
         Entry entry = steady == null ? null : steady.leader.append(command, hearsay);
         if (steady == null || entry == null) {

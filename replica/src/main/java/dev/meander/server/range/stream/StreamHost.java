@@ -21,6 +21,9 @@ public interface StreamHost {
     @Nullable
     SteadyFollower joinAsFollower();
 
+    /** Whether entries should now wait for the leader's sync before they are sent. */
+    boolean syncsFirst();
+
     /** That of this kind of range, to the follower's server. */
     Stream streamTo(long follower);
 

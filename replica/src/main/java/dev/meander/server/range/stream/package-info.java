@@ -45,8 +45,8 @@
  *   <li><b>A record carries its entry's relayed sync counts,</b> which the follower's server hears before it takes the record.
  * </ol>
  *
- * <p>What a replica decides on joining holds until it leaves, so for a tick at most: whether to sync before sending, which follower
- * of a home to hurry, and whether the gate is on. Memory and disk are checked for each record.
+ * <p>What a replica decides on joining holds until it leaves, so for a tick at most: which follower of a home to hurry, whether
+ * its peers have room, and whether the gate is on, which follows a count of servers that is older than that. Memory and disk are checked for each record.
  *
  * <p><b>A follower that is away</b> does not stop the stream to the other. Once its window is full, it gets no records until Raft has caught it up.
  */

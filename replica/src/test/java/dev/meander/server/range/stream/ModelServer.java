@@ -250,6 +250,11 @@ final class ModelServer {
         }
 
         @Override
+        public boolean syncsFirst() {
+            return mode.offers == Offers.WITH_ENTRIES;
+        }
+
+        @Override
         public Stream streamTo(long follower) {
             Link link = links.get((int) follower);
             return isGround() ? link.ground : link.homes;
