@@ -164,11 +164,12 @@ public final class SteadyLeader extends Steady {
 
     private void end(Other follower) {
         Progress progress = follower.progress;
-        if (follower.streams && sent > progress.previous()) {
-            progress.sent(sent, log.bytes(progress.previous(), sent));
-        }
         if (follower.received > progress.received() || follower.match > progress.match()) {
             progress.accepted(follower.received, follower.match);
+        }
+        // Each record counts as a message, so that a slow follower soon gets its entries in a few large ones.
+        for (long index = progress.previous() + 1; follower.streams && index <= sent; index++) {
+            progress.sent(index, log.bytes(index - 1, index));
         }
         progress.commit = follower.commit;
         progress.commitSent = follower.commitSent;
