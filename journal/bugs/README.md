@@ -125,6 +125,7 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [A server claimed history that it never had](a-server-claimed-history-that-it-never-had.md)
 - [With more shares than parts, the last said that a complete restore was not](a-share-without-parts-says-incomplete.md)
 - [After `recover`, some items took no write any more](a-short-hold-strands-pending-writes.md)
+- [A leader that could not pass its gate never handed over](a-shut-gate-waited-for-a-silent-reader.md)
 - [A silent node broke the link of another at its address](a-silent-node-broke-its-successors-link.md)
 - [A rebuild of over 30 s failed `recover`](a-slow-rebuild-fails-recover.md)
 - [A slow `recover` deleted a layer that had been reloaded after its drop](a-slow-recovery-drops-a-reload.md)

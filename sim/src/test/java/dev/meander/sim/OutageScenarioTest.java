@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import dev.meander.server.range.core.Replica;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -56,6 +57,7 @@ class OutageScenarioTest {
     private final Map<String, String> settings = new HashMap<>(Map.of("repair.after-ms", "600000"));
     private Stage stage;
     private boolean writing = true;
+    private Point isolatedPlace;
 
     private void start(long seed, int servers) {
         settings.put("range.max-items", "20");
@@ -391,6 +393,22 @@ class OutageScenarioTest {
         assertWritesGoOnBesideAnIsolatedLeader((_, _) -> {});
     }
 
+    /** The silent reader cannot be dropped behind that write, so the handover must not wait for that. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soTheyDoIfAWriteIsUnderWayWhenTheLeaderIsCutOff(long seed) {
+        start(seed, 24);
+        assertWritesGoOnBesideAnIsolatedLeader((key, _) -> {
+            Replica ground = stage.leader(key).node().groundReplicas().stream()
+                    .filter(replica -> replica.span().contains(key))
+                    .findAny()
+                    .orElseThrow();
+            long before = ground.raft().lastIndex();
+            stage.client.write(List.of(Edit.put(bike(ITEMS + 1), isolatedPlace)), _ -> {});
+            assertThat(stage.world.runUntil(() -> ground.raft().lastIndex() > before, SECONDS)).isTrue();
+        });
+    }
+
     /** The leader cannot reach the newcomer, nor call the move off behind a write that it cannot commit. */
     @Test
     void soTheyDoIfThatPartnerIsLeavingTheRange() {
@@ -414,8 +432,8 @@ class OutageScenarioTest {
 
     private void assertWritesGoOnBesideAnIsolatedLeader(BiConsumer<Key, Machine> beforeTheCut) {
         writing = false;
-        Point place = stage.town.place();
-        Key key = Stage.key(bike(ITEMS), place);
+        isolatedPlace = stage.town.place();
+        Key key = Stage.key(bike(ITEMS), isolatedPlace);
         List<Machine> holders = stage.cluster.holders(stage.cluster.rangeOf(key));
         Machine leader = stage.leader(key);
         Machine partner = holders.stream()
@@ -431,7 +449,7 @@ class OutageScenarioTest {
                         .toList());
         stage.world.runFor(3 * SECONDS);
         long began = stage.world.now();
-        stage.put(bike(ITEMS), place);
+        stage.put(bike(ITEMS), isolatedPlace);
         assertThat(stage.world.now() - began).isLessThan(5 * SECONDS);
     }
 
@@ -592,8 +610,10 @@ class OutageScenarioTest {
         List<Machine> all = stage.cluster.machines;
         stage.cluster.network.setCensor(
                 message -> message.getControl().hasOrders() ? Message.getDefaultInstance() : message);
-        stage.placeHomes(List.of(all.get(0), all.get(1), all.get(4)));
         stage.place(Key.CONTROL, List.of(all.get(0), all.get(2), all.get(5)));
+        // No censor stops the orders for ranges that the planner's own server leads, and this one will hold no other.
+        stage.lead(Key.CONTROL, all.get(2));
+        stage.placeHomes(List.of(all.get(0), all.get(1), all.get(4)));
         List<Machine> ground = List.of(all.get(0), all.get(3), all.get(4));
         if (!ontoASpare) {
             stage.place(bike(0).stored().homeKey(), ground);

@@ -300,14 +300,11 @@ public final class Leadership {
 
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
-        return handOver(node, replica.descriptor().getLeaving());
+        // A successor would begin the wait for that reader's lease all over again.
+        return (!hasDepartingReader() || peers.shouldHandOver()) && handOver(node, replica.descriptor().getLeaving());
     }
 
     private boolean handOver(long node, long passedOver) {
-        // A successor would begin the wait for that reader's lease all over again.
-        if (hasDepartingReader() && !peers.shouldHandOver()) {
-            return false;
-        }
         long best = 0;
         for (long voter : replica.descriptor().getMembers().getVotersList()) {
             boolean fit = voter != replica.self()
@@ -481,8 +478,9 @@ public final class Leadership {
         reviewDue = true;
         handOverIfOrdered(nowNanos);
         if (replica.pairGate.shouldHandOver()) {
-            // Behind a write that cannot commit, no move can end or be called off. So even a leaving voter will do.
-            var _ = handOver(0) || handOver(0, 0);
+            // Behind a write that cannot commit, no reader can be dropped, and no move can end or be called off.
+            // So this waits for no reader, and even a leaving voter will do.
+            var _ = handOver(0, replica.descriptor().getLeaving()) || handOver(0, 0);
         } else if (peers.shouldHandOver()) {
             giveUpLead();
         } else if (mayRebalance()) {

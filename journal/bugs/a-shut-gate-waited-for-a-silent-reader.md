@@ -1,0 +1,14 @@
+# A leader that could not pass its gate never handed over
+
+**Found by** a scenario test, once streams had changed its timing.
+
+**How it showed.** In a cluster of 24, a ground leader reached one follower and no other server. Writes to its range failed for as long as that lasted, though the follower reached everyone.
+
+**Cause.** A leader whose pair report cannot be recorded hands the range to its partner. But no leader hands over while a reader is silent, since the successor would wait for that lease again. The silent reader is dropped after two seconds,
+by an entry in the log. If a write was under way at the cut, that entry stood behind a write that the gate held, and each waited for the other. The old test wrote only 3 s after the cut.
+
+**Fix.** A handover for the gate's sake does not wait for a reader.
+
+**Cost.** The successor may wait out that reader's lease once more.
+
+**Test.** `OutageScenarioTest.soTheyDoIfAWriteIsUnderWayWhenTheLeaderIsCutOff`.
