@@ -322,7 +322,7 @@ final class Applier {
                 settle(results[i], replica.leadership().orElse(null));
             }
             leftForLoop = done < entries.length ? applied + 1 : 0;
-            replica.wake();
+            replica.nudge();
         }
     }
 }
