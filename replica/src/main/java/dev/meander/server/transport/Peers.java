@@ -335,7 +335,7 @@ public final class Peers {
         }
         failedNanos = nowNanos - intervals.election() * tickNanos > tickedNanos ? nowNanos : failedNanos;
         tickedNanos = nowNanos;
-        catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos();
+        catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos() || starvation.isUndecided();
         return calm;
     }
 

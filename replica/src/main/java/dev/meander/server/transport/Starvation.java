@@ -45,6 +45,9 @@ final class Starvation {
     /** For how long its delay has been over the limit. */
     private long starvedTicks;
 
+    /** For how long it has been over half of the least limit, which one starved pass brings about. */
+    private long risenTicks;
+
     private boolean straggling;
 
     Starvation(Loop loop, long tickNanos) {
@@ -66,6 +69,7 @@ final class Starvation {
             loop.executeLast(() -> addPass(loop.nanos() - beganNanos, loop.processorNanos() - processorNanos));
         }
         lastNanos = nowNanos;
+        risenTicks = 2 * delayNanos > LEAST_DELAY_NANOS ? risenTicks + 1 : 0;
 
         long[] others = delayNanos > LEAST_DELAY_NANOS || straggling
                 ? peerDelays.sorted().toArray()
@@ -114,6 +118,11 @@ final class Starvation {
     /** Whether it has a straggler's delay, and so should put off what work it can. */
     boolean isNear() {
         return starvedTicks > 0;
+    }
+
+    /** Whether it has just been starved for the first time. The next pass will show whether it is a straggler. */
+    boolean isUndecided() {
+        return risenTicks == 1;
     }
 
     boolean isStraggling() {
