@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import dev.meander.server.range.core.Replica;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.Stage.key;
 import static dev.meander.sim.world.World.MILLIS;
@@ -170,6 +171,10 @@ class LeaseScenarioTest {
         drop(message -> message.getTerm() > term
                 && (isFor(leader, message)
                         || (isFor(follower, message) && message.getType() != RaftMessage.Type.VOTE)));
+        // An idle replica renews only now and then, and the lease must outlast the handover.
+        Replica idle = follower.node().groundReplicas().iterator().next();
+        long end = idle.leaseEndNanos();
+        assertThat(stage.world.runUntil(() -> idle.leaseEndNanos() > end, lease)).isTrue();
         handOver(KEY, successor);
         stage.world.runFor(lease * 3 / 8);
         Runnable heal = separate(follower, leader, successor);

@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import java.util.stream.LongStream;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -42,17 +43,21 @@ class NoRoomForRowsScenarioTest {
 
     @Test
     void theUsualTimeoutIsEnoughWhileReadsHaveNoRoom() {
-        assertServed(searchStrips(ALL_MEMORY, Duration.ofSeconds(10)));
+        assertServed(searchStrips(1, ALL_MEMORY, Duration.ofSeconds(10)));
     }
 
     @Test
     void aShortTimeoutIsEnoughWhileReadsHaveRoom() {
-        assertServed(searchStrips(0, SHORT));
+        assertServed(searchStrips(1, 0, SHORT));
     }
 
     @Test
     void aShortTimeoutIsEnoughWhileReadsHaveNoRoom() {
-        List<Result> results = searchStrips(ALL_MEMORY, SHORT);
+        // It shows in three runs of four.
+        List<Result> results = LongStream.rangeClosed(1, 5)
+                .mapToObj(seed -> searchStrips(seed, ALL_MEMORY, SHORT))
+                .flatMap(List::stream)
+                .toList();
         KnownIssue.shows("none has served this call", () -> assertServed(results));
     }
 
@@ -96,7 +101,7 @@ class NoRoomForRowsScenarioTest {
 
     @Test
     void aWatchBecomesReadyThoughItsSearchOutlastsTheNotes() {
-        Stage stage = crammed(ALL_MEMORY, Map.of("notes.retention-ms", "2000"));
+        Stage stage = crammed(1, ALL_MEMORY, Map.of("notes.retention-ms", "2000"));
         stage.cluster.machines.forEach(server -> server.drive.syncNanos = 400 * MILLIS);
         stage.world.runFor(10 * SECONDS);
         Watching.Terms terms =
@@ -126,13 +131,13 @@ class NoRoomForRowsScenarioTest {
     }
 
     private static Stage crammed(long indexBytes) {
-        return crammed(indexBytes, Map.of());
+        return crammed(1, indexBytes, Map.of());
     }
 
-    private static Stage crammed(long indexBytes, Map<String, String> more) {
+    private static Stage crammed(long seed, long indexBytes, Map<String, String> more) {
         Map<String, String> settings = new HashMap<>(Map.of("memory.mb", "1", "reads.followers", "0"));
         settings.putAll(more);
-        Stage stage = new Stage(1, 3, settings);
+        Stage stage = new Stage(seed, 3, settings);
         for (int i = 0; i < 100; i++) {
             Edit edit = new Edit(bike(i), stage.town.place(), 40_000, Condition.NONE);
             assertThat(stage.client.writeNow(edit).saved()).isTrue();
@@ -146,8 +151,8 @@ class NoRoomForRowsScenarioTest {
     }
 
     /** No item matches, so each request takes all its rounds. */
-    private static List<Result> searchStrips(long indexBytes, Duration timeout) {
-        Stage stage = crammed(indexBytes);
+    private static List<Result> searchStrips(long seed, long indexBytes, Duration timeout) {
+        Stage stage = crammed(seed, indexBytes, Map.of());
         SimClient reader = stage.cluster.addClient(options -> options.withTimeout(timeout));
         stage.world.runFor(10 * SECONDS);
 
