@@ -102,10 +102,13 @@ class NoRoomForRowsScenarioTest {
     @Test
     void aWatchBecomesReadyThoughItsSearchOutlastsTheNotes() {
         Stage stage = crammed(1, ALL_MEMORY, Map.of("notes.retention-ms", "2000"));
-        stage.cluster.machines.forEach(server -> server.drive.syncNanos = 400 * MILLIS);
-        stage.world.runFor(10 * SECONDS);
         Watching.Terms terms =
                 new Watching.Terms(Question.search(stage.town.whole()).with(UNMET), List.of());
+        // On the slow disks, the syncs that start the range's history would alone take about a call's time.
+        assertThat(new Watcher(stage.world, stage.cluster.history, List.of(stage.client), terms).catchUp())
+                .isNull();
+        stage.cluster.machines.forEach(server -> server.drive.syncNanos = 400 * MILLIS);
+        stage.world.runFor(10 * SECONDS);
         assertThat(stage.client.readNow(terms.search()).error()).hasMessageContaining("keeps its notes");
 
         assertThat(new Watcher(stage.world, stage.cluster.history, List.of(stage.client), terms).catchUp())
