@@ -62,6 +62,7 @@ public final class Leadership {
 
     private static final class Proposal {
         final long index;
+        final long nanos;
         final Command command;
         final Consumer<@Nullable Object> complete;
         final Runnable lost;
@@ -69,8 +70,9 @@ public final class Leadership {
         @Nullable
         Object result;
 
-        Proposal(long index, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
+        Proposal(long index, long nanos, Command command, Consumer<@Nullable Object> complete, Runnable lost) {
             this.index = index;
+            this.nanos = nanos;
             this.command = command;
             this.complete = complete;
             this.lost = lost;
@@ -223,7 +225,7 @@ public final class Leadership {
         if (index != 0) {
             hearsay.clear();
             history.proposed(command, index);
-            unapplied.add(new Proposal(index, command, complete, lost));
+            unapplied.add(new Proposal(index, services.loop().nanos(), command, complete, lost));
             unappliedBytes += command.getSerializedSize();
             replica.account.addProposed(command.getSerializedSize());
             batcher.proposed();
@@ -515,7 +517,7 @@ public final class Leadership {
         while (!incomplete.isEmpty() && incomplete.element().index <= complete) {
             Proposal proposal = incomplete.remove();
             release(proposal);
-            batcher.ended(1);
+            batcher.completed(nowNanos - proposal.nanos);
             proposal.complete.accept(proposal.result);
         }
         if ((reviewDue || reviewedGeneration != replica.descriptor().getGeneration()) && mayReshape()) {
@@ -592,7 +594,7 @@ public final class Leadership {
     }
 
     void end() {
-        batcher.ended(incomplete.size() + unapplied.size());
+        batcher.lost(incomplete.size() + unapplied.size());
         incomplete.forEach(this::release);
         unapplied.forEach(this::release);
         incomplete.forEach(proposal -> proposal.lost.run());
