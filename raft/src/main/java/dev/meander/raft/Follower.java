@@ -1,8 +1,8 @@
 package dev.meander.raft;
 
-import org.jspecify.annotations.Nullable;
 import dev.meander.wire.RaftMessage;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one leader for one term. Appends and heartbeats both name the entry that they follow, so a heartbeat finds a

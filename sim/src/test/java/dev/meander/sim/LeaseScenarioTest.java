@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.server.range.core.Replica;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.Stage.key;
 import static dev.meander.sim.world.World.MILLIS;
@@ -14,6 +13,7 @@ import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
+import dev.meander.server.range.core.Replica;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.cluster.LeaseCheck;
 import dev.meander.sim.cluster.Machine;
@@ -174,7 +174,8 @@ class LeaseScenarioTest {
         // An idle replica renews only now and then, and the lease must outlast the handover.
         Replica idle = follower.node().groundReplicas().iterator().next();
         long end = idle.leaseEndNanos();
-        assertThat(stage.world.runUntil(() -> idle.leaseEndNanos() > end, lease)).isTrue();
+        assertThat(stage.world.runUntil(() -> idle.leaseEndNanos() > end, lease))
+                .isTrue();
         handOver(KEY, successor);
         stage.world.runFor(lease * 3 / 8);
         Runnable heal = separate(follower, leader, successor);

@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import java.util.stream.LongStream;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** One read from the disk fills all the memory that the indexes leave, so reads go one at a time, with pauses. */

@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.server.range.core.Replica;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -16,6 +15,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
+import dev.meander.server.range.core.Replica;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -405,7 +405,8 @@ class OutageScenarioTest {
                     .orElseThrow();
             long before = ground.raft().lastIndex();
             stage.client.write(List.of(Edit.put(bike(ITEMS + 1), isolatedPlace)), _ -> {});
-            assertThat(stage.world.runUntil(() -> ground.raft().lastIndex() > before, SECONDS)).isTrue();
+            assertThat(stage.world.runUntil(() -> ground.raft().lastIndex() > before, SECONDS))
+                    .isTrue();
         });
     }
 

@@ -1,6 +1,5 @@
 package dev.meander.server.range;
 
-import dev.meander.server.transport.Stream;
 import com.google.protobuf.ByteString;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
@@ -15,6 +14,7 @@ import dev.meander.server.range.snapshot.SnapshotSender;
 import dev.meander.server.rollback.RollbackDetector;
 import dev.meander.server.transport.Frames;
 import dev.meander.server.transport.Peers;
+import dev.meander.server.transport.Stream;
 import dev.meander.wire.Absent;
 import dev.meander.wire.Declined;
 import dev.meander.wire.Grant;
@@ -132,7 +132,9 @@ final class Inbox implements Frames.Reader {
         rollback.hear(append.entries.getFirst().hearsay);
         if (rollback.confirmed()) {
             Replica replica = table.get(append.range);
-            if (replica == null || replica.self() != append.to || !replica.following.take(peers.stream(sender, ground), number, append, logged)) {
+            if (replica == null
+                    || replica.self() != append.to
+                    || !replica.following.take(peers.stream(sender, ground), number, append, logged)) {
                 deliver(append);
             }
         }

@@ -63,8 +63,10 @@ class FramesTest {
     }
 
     private List<Object> writeRecord(ByteSink frame) {
-        RaftMessage.Builder append = message().toBuilder().setType(RaftMessage.Type.APPEND).clearEntries();
-        LogEntry entry = entry().toBuilder().setTerm(append.getTerm()).clearMembers().build();
+        RaftMessage.Builder append =
+                message().toBuilder().setType(RaftMessage.Type.APPEND).clearEntries();
+        LogEntry entry =
+                entry().toBuilder().setTerm(append.getTerm()).clearMembers().build();
         append.addEntries(entry);
         ByteString logged = ByteString.copyFromUtf8("head").concat(entry.getCommand());
         boolean ground = random.nextBoolean();

@@ -26,7 +26,11 @@ class StreamCountsTest implements Frames.Reader {
         stream.writeCounts();
         stream.writeCounts();
 
-        Frames.read(PeerBatch.newBuilder().setFrame(ByteString.copyFrom(frame.take())).build(), this);
+        Frames.read(
+                PeerBatch.newBuilder()
+                        .setFrame(ByteString.copyFrom(frame.take()))
+                        .build(),
+                this);
 
         assertThat(counts).containsExactly("SYNCED 5+3", "SYNCED 9+2", "APPLIED 6+1");
     }
@@ -54,14 +58,15 @@ class StreamCountsTest implements Frames.Reader {
     }
 
     private void keep(long from, long to) {
-        LongStream.range(from, to).forEach(number -> stream.keep(
-                new Stream.Record() {
-                    @Override
-                    protected void counted(Stream.Count count) {
-                        counted.add(number);
-                    }
-                },
-                number));
+        LongStream.range(from, to)
+                .forEach(number -> stream.keep(
+                        new Stream.Record() {
+                            @Override
+                            protected void counted(Stream.Count count) {
+                                counted.add(number);
+                            }
+                        },
+                        number));
     }
 
     @Override

@@ -1,16 +1,16 @@
 package dev.meander.server.range.core;
 
-import dev.meander.raft.Steady;
-import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.meander.server.base.Counters.Event.LEASES_WAITED_OUT;
 import static dev.meander.server.base.Counters.Event.READERS_DROPPED;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.Raft;
+import dev.meander.raft.Steady;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
 import dev.meander.server.lease.LeaseGrantor;
@@ -303,7 +303,8 @@ public final class Leadership {
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
         // A successor would begin the wait for that reader's lease all over again.
-        return (!hasDepartingReader() || peers.shouldHandOver()) && handOver(node, replica.descriptor().getLeaving());
+        return (!hasDepartingReader() || peers.shouldHandOver())
+                && handOver(node, replica.descriptor().getLeaving());
     }
 
     private boolean handOver(long node, long passedOver) {

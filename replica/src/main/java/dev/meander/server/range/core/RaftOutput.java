@@ -1,26 +1,26 @@
 package dev.meander.server.range.core;
 
-import dev.meander.protocol.Ids;
-import dev.meander.server.transport.Stream;
-import org.jspecify.annotations.Nullable;
-import dev.meander.server.range.stream.StreamHost;
-import dev.meander.raft.SteadyFollower;
-import dev.meander.raft.SteadyLeader;
-import dev.meander.raft.Entry;
-import com.google.protobuf.ByteString;
 import static dev.meander.server.base.Counters.Event.APPENDS_SYNCED_FIRST;
 
+import com.google.protobuf.ByteString;
+import dev.meander.protocol.Ids;
 import dev.meander.protocol.RangeKind;
+import dev.meander.raft.Entry;
 import dev.meander.raft.Message;
 import dev.meander.raft.Offers;
 import dev.meander.raft.Output;
 import dev.meander.raft.Raft;
+import dev.meander.raft.SteadyFollower;
+import dev.meander.raft.SteadyLeader;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Urgency;
 import dev.meander.server.range.health.SyncMonitor;
 import dev.meander.server.range.schedule.ProposalBatcher;
+import dev.meander.server.range.stream.StreamHost;
 import dev.meander.server.transport.Peers;
+import dev.meander.server.transport.Stream;
 import dev.meander.wire.RaftMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Takes what a replica's Raft member emits to the peers and the disk, and holds back a follower that lags. */
 final class RaftOutput implements Output, StreamHost {
@@ -103,9 +103,10 @@ final class RaftOutput implements Output, StreamHost {
     @Override
     public boolean syncsFirst() {
         long roundTrip = peers.roundTripNanos();
-        return syncMonitor.expectedNanos() < Math.max(
-                roundTrip > SLOW_TRIP_NANOS ? roundTrip : 0,
-                batcher.isOverlapping() && host.hasPairReports() ? QUICK_SYNC_NANOS : 0);
+        return syncMonitor.expectedNanos()
+                < Math.max(
+                        roundTrip > SLOW_TRIP_NANOS ? roundTrip : 0,
+                        batcher.isOverlapping() && host.hasPairReports() ? QUICK_SYNC_NANOS : 0);
     }
 
     @Override

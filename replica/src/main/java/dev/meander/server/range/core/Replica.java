@@ -1,7 +1,5 @@
 package dev.meander.server.range.core;
 
-import dev.meander.server.range.stream.LeadingStream;
-import dev.meander.server.range.stream.FollowingStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.meander.geo.Circle;
@@ -21,6 +19,8 @@ import dev.meander.server.lease.LeaseHolder;
 import dev.meander.server.lease.Quiescence;
 import dev.meander.server.range.health.Quarantine;
 import dev.meander.server.range.state.RangeState;
+import dev.meander.server.range.stream.FollowingStream;
+import dev.meander.server.range.stream.LeadingStream;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.Step;
 import dev.meander.server.transport.Peers;

@@ -1,7 +1,7 @@
 package dev.meander.server.range.core;
 
-import dev.meander.raft.Entry;
 import com.google.protobuf.ByteString;
+import dev.meander.raft.Entry;
 import dev.meander.server.base.Services;
 import dev.meander.server.base.TickIntervals;
 import dev.meander.server.range.health.Quarantine;

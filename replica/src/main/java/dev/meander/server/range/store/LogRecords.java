@@ -1,7 +1,5 @@
 package dev.meander.server.range.store;
 
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeMessageSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
@@ -10,6 +8,8 @@ import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.raft.Entry;
 import dev.meander.raft.Raft;
 import dev.meander.server.base.ByteSink;

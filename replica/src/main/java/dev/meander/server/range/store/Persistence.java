@@ -1,14 +1,14 @@
 package dev.meander.server.range.store;
 
-import dev.meander.raft.Entry;
-import com.google.protobuf.ByteString;
 import static dev.meander.server.base.Counters.Event.CHECKPOINTS;
 import static dev.meander.server.base.Counters.Event.LOG_BATCHES;
 
+import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Loop.Uptime;
 import dev.meander.protocol.RangeKind;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Entry;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Heap;
 import dev.meander.server.config.Setting;

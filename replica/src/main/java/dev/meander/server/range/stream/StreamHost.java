@@ -1,11 +1,11 @@
 package dev.meander.server.range.stream;
 
-import dev.meander.server.transport.Stream;
 import com.google.protobuf.ByteString;
 import dev.meander.raft.Entry;
 import dev.meander.raft.Message;
 import dev.meander.raft.SteadyFollower;
 import dev.meander.raft.SteadyLeader;
+import dev.meander.server.transport.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a range's part in the streams needs of its replica. */

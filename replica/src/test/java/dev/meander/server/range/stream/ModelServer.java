@@ -2,7 +2,6 @@ package dev.meander.server.range.stream;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Span;
-import dev.meander.server.base.Protos;
 import dev.meander.protocol.Wire;
 import dev.meander.raft.CommitGate;
 import dev.meander.raft.Entry;
@@ -15,6 +14,7 @@ import dev.meander.raft.SteadyLeader;
 import dev.meander.server.base.ByteSink;
 import dev.meander.server.base.Counters;
 import dev.meander.server.base.Member;
+import dev.meander.server.base.Protos;
 import dev.meander.server.transport.Frames;
 import dev.meander.server.transport.Stream;
 import dev.meander.wire.Members;
@@ -154,7 +154,8 @@ final class ModelServer {
 
         Copy(int range) {
             this.range = range;
-            Members members = Members.newBuilder().addAllVoters(List.of(1L, 2L, 3L)).build();
+            Members members =
+                    Members.newBuilder().addAllVoters(List.of(1L, 2L, 3L)).build();
             raft = new Raft(range, id, disk[range], members, 10, random);
             raft.setGate(this);
             leading = new LeadingStream(this, this, counters);

@@ -1,18 +1,18 @@
 package dev.meander.server.range.stream;
 
-import dev.meander.wire.RaftMessage;
-import dev.meander.raft.Message;
-import dev.meander.raft.Entry;
 import static dev.meander.server.base.Counters.Event.ENTRIES_STREAMED;
 import static dev.meander.server.range.stream.ModelServer.RANGES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.meander.raft.Entry;
+import dev.meander.raft.Message;
 import dev.meander.raft.Offers;
 import dev.meander.raft.Raft;
 import dev.meander.server.range.stream.ModelServer.Copy;
 import dev.meander.server.range.stream.ModelServer.Mode;
 import dev.meander.wire.PeerBatch;
+import dev.meander.wire.RaftMessage;
 import dev.meander.wire.RaftState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,7 +119,8 @@ class StreamsTest {
         model.settle();
         // The old leader hears of the new term, and keeps its own entry where the others have the term's first.
         long last = model.copyOn(1).raft.lastIndex();
-        Message append = new Message(RaftMessage.Type.APPEND, 0, 2, 1, model.copyOn(2).raft.term());
+        Message append = new Message(
+                RaftMessage.Type.APPEND, 0, 2, 1, model.copyOn(2).raft.term());
         model.copyOn(1).receive(append);
         model.settle();
         append.index = last;
@@ -339,7 +340,8 @@ class StreamsTest {
                     !copy.isOn()
                             || command.isEmpty()
                             || servers.stream()
-                                    .allMatch(server -> received.contains(new Held(server.id, copy.range, index, term))),
+                                    .allMatch(
+                                            server -> received.contains(new Held(server.id, copy.range, index, term))),
                     "a write has passed the gate that a voter never had");
         }
 
