@@ -117,7 +117,7 @@ For the first, the gateway could have sent a bound on the date instead. But its 
 
 For the second, a time to live was at first a part like the others. The test on real processes showed a late one of 0.1 s deleting an item that had since been moved. It is now stopped by any later write.
 
-In that run, two pipelines of one item had 0 of 800 commands refused across two kills, where an earlier one had 197. No change explains that: it depends on how far apart the two begin.
+Two pipelines of one item had 0 and 46 of 800 commands refused across two kills, in two runs, where an earlier one had 197. No change explains that: it depends on how far apart the two begin. Two overlapping batches had up to 22 of 18,000 refused. A gateway of 0.6.0 refused none.
 
 ## What remains
 
