@@ -5,6 +5,7 @@ import static dev.meander.check.history.Promise.EXACT;
 import static dev.meander.check.history.Promise.MOVES;
 import static dev.meander.check.history.Promise.WHOLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import dev.meander.check.history.Cells;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +40,6 @@ final class AnswerRules {
 
     private final History history;
     private final Verdicts verdicts;
-    private final Map<Kind, Set<Copy>> lastOfKind = new EnumMap<>(Kind.class);
 
     AnswerRules(History history, Verdicts verdicts) {
         this.history = history;
@@ -72,9 +71,6 @@ final class AnswerRules {
         }
         boolean full = query.kind() == Kind.NEAREST && rows.size() >= query.limit();
         judgeAbsent(read, shown, full ? query.centre().metersTo(rows.getLast().place()) : query.radius());
-        if (read.call().role() == Role.FINAL && query.kind() != Kind.GET) {
-            lastOfKind.put(query.kind(), new HashSet<>(rows));
-        }
     }
 
     /** A count takes in every item that had to be inside, and at most those that may have been. */
@@ -107,6 +103,14 @@ final class AnswerRules {
      * A write in doubt may have happened or not, but the export and the search must say the same.
      */
     void judgeFinalAgreement() {
+        Map<Kind, Set<Copy>> lastOfKind = new EnumMap<>(Kind.class);
+        for (Read read : history.all(Read.class)) {
+            if (read.call().ok() && read.call().role() == Role.FINAL) {
+                lastOfKind.put(
+                        read.query().kind(),
+                        Arrays.stream(read.copies()).mapToObj(history::copy).collect(toSet()));
+            }
+        }
         Set<Copy> exported = lastOfKind.get(Kind.EXPORT);
         Set<Copy> found = lastOfKind.get(Kind.STREAM);
         if (exported != null && found != null) {

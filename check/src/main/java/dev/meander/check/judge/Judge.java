@@ -1,5 +1,6 @@
 package dev.meander.check.judge;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.meander.check.history.Event;
 import dev.meander.check.history.Event.BrokenLink;
@@ -11,35 +12,31 @@ import dev.meander.check.history.Event.Outage;
 import dev.meander.check.history.Event.Read;
 import dev.meander.check.history.Event.Tally;
 import dev.meander.check.history.Promise;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Gives a verdict for each promise, from the record alone. */
 public final class Judge {
+    private static final int READS_A_PART = 256;
+
     private Judge() {}
 
     public static Verdicts judge(List<Event> events) {
         History history = new History(events);
         Verdicts verdicts = new Verdicts();
         new WriteRules(history, verdicts).judge();
+        longParts(history).parallelStream()
+                .map(part -> {
+                    Verdicts own = new Verdicts();
+                    part.accept(own);
+                    return own;
+                })
+                .forEachOrdered(verdicts::addAll);
         AnswerRules answers = new AnswerRules(history, verdicts);
-        RouteRules routes = new RouteRules(history, verdicts);
-        TieRules ties = new TieRules(history, verdicts);
-        for (Read read : history.all(Read.class)) {
-            answers.judge(read);
-            ties.judge(read);
-            routes.judge(read);
-        }
         history.all(Count.class).forEach(answers::judge);
         answers.judgeFinalAgreement();
-        Multimaps.asMap(Multimaps.index(
-                        history.all(Event.Changes.class), page -> page.feed().id()))
-                .values()
-                .forEach(pages -> new FeedRules(history, verdicts, pages).judge());
-        Multimaps.asMap(Multimaps.index(
-                        history.all(Event.Watched.class), call -> call.watch().id()))
-                .values()
-                .forEach(calls -> new WatchRules(history, verdicts, calls).judge());
         new TimeoutRules(history, verdicts).judge();
         verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
         verdicts.count(Promise.WHOLE, "merges", growth(history, Layout::merges));
@@ -56,6 +53,24 @@ public final class Judge {
             }
         }
         return verdicts;
+    }
+
+    /** Most of the work of a long run. Each part only reads the history, so they may run side by side. */
+    private static List<Consumer<Verdicts>> longParts(History history) {
+        List<Consumer<Verdicts>> parts = new ArrayList<>();
+        List<Read> reads = history.all(Read.class);
+        for (List<Read> some : Lists.partition(reads, READS_A_PART)) {
+            parts.add(verdicts -> some.forEach(new AnswerRules(history, verdicts)::judge));
+        }
+        parts.add(verdicts -> reads.forEach(new TieRules(history, verdicts)::judge));
+        parts.add(verdicts -> reads.forEach(new RouteRules(history, verdicts)::judge));
+        Multimaps.asMap(Multimaps.index(history.all(Event.Changes.class), page -> page.feed().id()))
+                .values()
+                .forEach(pages -> parts.add(verdicts -> new FeedRules(history, verdicts, pages).judge()));
+        Multimaps.asMap(Multimaps.index(history.all(Event.Watched.class), call -> call.watch().id()))
+                .values()
+                .forEach(calls -> parts.add(verdicts -> new WatchRules(history, verdicts, calls).judge()));
+        return parts;
     }
 
     private static long growth(History history, ToLongFunction<Layout> total) {

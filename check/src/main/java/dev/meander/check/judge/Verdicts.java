@@ -63,6 +63,16 @@ public final class Verdicts {
         }
     }
 
+    void addAll(Verdicts later) {
+        later.tallies.forEach((promise, more) -> {
+            Tally tally = tally(promise);
+            tally.violations += more.violations;
+            tally.exercised |= more.exercised;
+            more.examples.stream().limit(EXAMPLES - tally.examples.size()).forEach(tally.examples::add);
+            more.counts.forEach((what, amount) -> count(promise, what, amount));
+        });
+    }
+
     public Verdict of(Promise promise) {
         Tally tally = tally(promise);
         Result unbroken = tally.exercised ? Result.HELD : Result.NOT_EXERCISED;
