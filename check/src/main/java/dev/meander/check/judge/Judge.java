@@ -64,10 +64,12 @@ public final class Judge {
         }
         parts.add(verdicts -> reads.forEach(new TieRules(history, verdicts)::judge));
         parts.add(verdicts -> reads.forEach(new RouteRules(history, verdicts)::judge));
-        Multimaps.asMap(Multimaps.index(history.all(Event.Changes.class), page -> page.feed().id()))
+        Multimaps.asMap(Multimaps.index(
+                        history.all(Event.Changes.class), page -> page.feed().id()))
                 .values()
                 .forEach(pages -> parts.add(verdicts -> new FeedRules(history, verdicts, pages).judge()));
-        Multimaps.asMap(Multimaps.index(history.all(Event.Watched.class), call -> call.watch().id()))
+        Multimaps.asMap(Multimaps.index(
+                        history.all(Event.Watched.class), call -> call.watch().id()))
                 .values()
                 .forEach(calls -> parts.add(verdicts -> new WatchRules(history, verdicts, calls).judge()));
         return parts;
