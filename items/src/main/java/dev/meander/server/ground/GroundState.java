@@ -343,7 +343,7 @@ public final class GroundState implements RangeState {
 
     @Override
     public boolean isSelfContained() {
-        return resident() && opening.isEmpty() && !counting;
+        return (resident() || (pages.isEmpty() && pageReads.isIdle())) && opening.isEmpty() && !counting;
     }
 
     /** A patch that leads out of the range is answered with the whole item. */

@@ -141,7 +141,8 @@ final class Applier {
         Command next = memory.isImporting() ? commandAt(applied + 1) : Command.getDefaultInstance();
         // A read makes room for itself, for which the loop would have to finish the other jobs.
         if (replica.state().importsWithoutReading(next) && memory.prepare(replica, next, nowNanos)) {
-            task = parallelApply.add(new Writes(next, true, nowNanos), true);
+            boolean exclusive = !state.isSelfContained();
+            task = parallelApply.add(new Writes(next, exclusive, nowNanos), exclusive);
         }
     }
 

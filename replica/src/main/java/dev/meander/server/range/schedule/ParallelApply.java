@@ -257,8 +257,10 @@ public final class ParallelApply {
             heldBytes.addAndGet(-rows.bytes());
             if (rows.bytes() <= MAX_REUSED_BYTES) {
                 spare.add(rows);
+                checkpoint.get().takeRows(rows);
+            } else {
+                checkpoint.get().addAll(rows);
             }
-            checkpoint.get().takeRows(rows);
         }
     }
 

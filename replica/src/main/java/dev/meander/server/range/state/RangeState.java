@@ -201,7 +201,7 @@ public interface RangeState {
     /** Adds what applying this command will need. It is called for the next few, on the thread that will apply them. */
     default void prefetch(Command command, Lookahead lookahead) {}
 
-    /** Whether it is resident, and only its replica leads to it. Another thread may then apply writes while the loop goes on. */
+    /** Whether only its replica leads to it, and no read from the disk. Another thread may then apply writes while the loop goes on. */
     default boolean isSelfContained() {
         return false;
     }
