@@ -27,8 +27,9 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Packs](packs.md) | Blocks store rows as replies carry them: 20.6 bytes an item, not 39.9, and about half the server CPU for 10,000 results. Long random ids gain far less. [One row format](row-format.md) replaced them. |
 | [One row format](row-format.md) | The stored row is the same bytes in logs, blocks and replies, for 15 bytes more a copy. Nothing that is stored changed. |
 | [Flat blocks](flat-blocks.md) | Rounded positions, vectors and rows ready for the wire take a quarter off a search. Appending rows lost to keeping them in order. What is left is waiting for memory. |
-| [Huge pages under ZGC](huge-pages.md) | A server can ask for them itself, and saves 3% to 8% of its CPU. Not adopted yet, since a start costs more. |
-| [Loading](loading.md) | Less garbage spares the collector two thirds of its work in a start. Storing blocks as memory has them would save about an eighth of one, and was not built. |
+| [Huge pages under ZGC](huge-pages.md) | A server asks for them itself, once it has started, and saves 3% to 8% of its CPU. G1 and Shenandoah were no better. |
+| [Loading](loading.md) | Without an object for each row, a start takes a seventh less. Storing blocks as memory has them would save about a fifth of one, and was not built. |
+| [Applying a round at once](applying-rounds.md) | One batch for a round spares the loop 3% to 7%. Overlapping the cache misses of different ranges gained nothing. |
 | [Fields, pages and polygons](fields.md) | The scan filters, with a summary in each node: 2.5 to 6.1 times less CPU than PostGIS, against an aim of 10. Sketches then saved a fifth to a quarter. Polygons stop at 2,000 vertices. |
 | [Query threads](query-threads.md) | Threads with a lock for each range, not shards: three servers carry 180,000 operations a second, up from 45,000; 380,000 was missed. One wrong answer found and fixed. |
 | [Unhindered searches](unhindered-searches.md) | A merge joins the two indexes in memory, and searches go on through it: failed queries fell from 23,862 to 0. |

@@ -43,11 +43,25 @@ tuned to. The machine was a 32-core AMD EPYC **with a load average of 80 to 105 
 | Nearest, from far out of town | 20 | 84 | 70 | 68 | 92; 75 | 82; 59 |
 | **A write**, once | | 6.7 | | **6.1** | | 7.5; 6.6 |
 
-So a search takes a quarter less and a write a tenth. **The model's half is missed.** Searches with filters were not timed.
+So a search takes a quarter less and a write a tenth. **The model's half is missed.**
 
 **Large answers without values first became twice as dear** for a whole server, though not for the index. Those of 25,000 rows no longer fitted one reply, and pages cost a second search and a table of names in the client. Such
 answers now get a first reply of twice the size. After that `bench peers` had 10,000 results at 1,111 µs against 1,276, and 1,000 at 417 against 361. That was one run beside other work that moved its rounds threefold, so
 **it does not show that they are as cheap as before.**
+
+## What had become slower
+
+Later runs in the same way found two kinds of search behind 0.6.0. Filters were not among them: of nine in `FilterBenchmark`, six took 3% to 41% less and three up to 10% more, in one run of each build side by side.
+
+| µs, on a busy machine: the median of seven passes, and the worst | 0.6.0 | Flat blocks | Now |
+|---|---|---|---|
+| Polygon of 12 vertices, 168 rows without values | 76; 82 | 80; 84 | **52;** 58 |
+| Nearest 20, from far out of town | 94; 112 | 104; 121 | 93; 112 |
+
+**A polygon** tested every row of a block that an edge passes, with two sines and cosines each. Across one block an edge is a straight line to within millimetres (`Border`). Rows that are surely on the same side of
+every near edge share their answer, so one of them is tested, and only the points of the others are read. Taking out either the bound on the curvature or that on the rounding fails `PolygonSieveTest`.
+
+**A far search** took an arcsine for each box. Any beginning of its series is a lower bound, which is all that a box needs.
 
 ## Appending lost
 
@@ -89,6 +103,7 @@ vectors win, which took 1.1 to 1.4 s of CPU, the compiler's included. Without th
 | A branch that also points to its children's arrays, to save the miss on their objects | 2% to 6%, within the noise, for two more things to keep right |
 | 15 or 31 children in place of 24; a first batch of four blocks in place of three | No difference |
 | Fetching the blocks of sibling branches together, in an area search | Within the noise. Kept, since it takes about five misses out of the row. |
+| Walking down for two to eight queued searches together, to the three nearest blocks of each | 9.1 µs a nearest search without, and 9.3, 9.0 and 9.0 with. A core fetches a line in about 10 ns however many it asks for, and over half of a search is computing. |
 | Walking down for 16 writes together (`WritePrefetch`) | 4.9 to 4.1 µs. Kept. |
 
 Blocks off the heap were not built. Their gain in the model was huge pages, and [the heap can have those](huge-pages.md) too.

@@ -32,9 +32,25 @@ Loading made 716 bytes of objects for an item that keeps 247. So the collector f
 
 **A whole start did not show it.** It took 6.7 to 7.9 s with and without the first change, in two runs each, and the machine's other work moved it by more than that.
 
+## Again, on quiet cores
+
+One server with 8 million items and UUIDs on three cores, in 57 to 129 runs. Of 14 s of CPU the loaders took 6.9, and a third of that was the kernel giving the heap its pages. The compilers took 3, the loop and the main thread 2.2,
+the collector 1, and merges 0.7 to 1.1. The cores are full from the second second on, so whatever is saved shortens the start.
+
+| Change | Before | After |
+|---|---|---|
+| No object for a row: its key comes as two numbers, a home's usual row is read in place, and the hashes fill one array. Seconds until ready, in turns | 5.6, 6.0, 6.1 | 4.4, 5.3, 5.3 |
+| The loaders' CPU there | 6.9, 6.9, 7.2 | 4.7, 5.9, 5.6 |
+| The collector's | 0.7, 1.3, 0.8 | 0.3, 0.5, 0.4 |
+| Sweeps and large merges wait for a second for each 256 MB stored, and 30 s at most | 0.5 to 1.1 s of CPU | Not timed alone |
+
+Merges first waited only on a server whose data fits in memory, and that changed nothing. We think that the first estimate, before any range is loaded, said that it does not fit.
+
+G1, which has huge pages from the start, took 7.8 s, and a heap that is whole from the start 7.2, against 5.8 to 6.3. Each is one run.
+
 ## Blocks on the disk
 
-They were **not built**. By the profile they would save 2 s of 13, and a larger share with 15 million items, where the compilers' part stays the same.
+They were **not built**. By the profile they would save 2 s of 13, and a larger share with 15 million items, where the compilers' part stays the same. After the changes above, merging runs and laying out the ground's blocks, less the kernel's part, are a fifth of a start's CPU.
 
 They also do not fit the runs as they are. A checkpoint that wrote changed blocks would write 10 KB for each row of 170 bytes. So only a sweep could write them, and a start would apply all later rows one by one. Those may be 40% as many as the live
 ones, and a put costs ten times what loading a row does. To gain, a start would have to merge the later rows into only the blocks that they touch, and cold pages would have to be read by layer and not by key.
