@@ -117,6 +117,7 @@ public final class Scope {
             admitted = false;
             group.running.lazySet(group.running.get() - 1);
             group.usage.reads.decrementAndGet();
+            group.usage.waitingReads.ended();
         }
     }
 
