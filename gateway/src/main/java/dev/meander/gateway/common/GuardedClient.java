@@ -83,6 +83,11 @@ public final class GuardedClient {
         return bearer.get();
     }
 
+    /** The name under which its work takes turns with others'. */
+    public String grant() {
+        return caller().name();
+    }
+
     public CompletableFuture<Outcome> write(Write write) {
         return unless(whyNot(write), () -> withinLimit(1, () -> client.write(write)));
     }

@@ -2,7 +2,6 @@ package dev.meander.gateway.common;
 
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderException;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -16,10 +15,13 @@ public final class ReadWindow {
     static final int MIN_READS = 16;
 
     private static final int MAX_READS = 16_384;
+
+    /** For one grant, so that its flood has no other's reads refused. */
     private static final int MAX_WAITING = 16_384;
+
     private static final int BYTES_IN_FLIGHT = 16 << 20;
 
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final RoundRobin waiting = new RoundRobin(true);
     private int window = MIN_READS;
     private long ticks;
     /** In flight, by whether they began in an even or an odd tick. Older ones wait for a range that is down. */
@@ -27,20 +29,19 @@ public final class ReadWindow {
 
     private int mostRunning;
     private boolean capped;
-    private boolean newestNext;
     private boolean starting;
 
-    /** Starts the read when there is room for it. {@code bytes} gives the size of its result. */
-    public <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> read, ToLongFunction<T> bytes) {
+    /** Starts the read when there is room for it, in its grant's turn. {@code bytes} gives the size of its result. */
+    public <T> CompletableFuture<T> run(String grant, Supplier<CompletableFuture<T>> read, ToLongFunction<T> bytes) {
         if (waiting.isEmpty() && running() < window) {
             return start(read, bytes);
         }
-        if (waiting.size() == MAX_WAITING) {
+        if (waiting.size(grant) == MAX_WAITING) {
             return CompletableFuture.failedFuture(
                     new MeanderException(ErrorCode.OVERLOADED, "too many reads are waiting in the gateway"));
         }
         CompletableFuture<Void> turn = new CompletableFuture<>();
-        waiting.add(() -> turn.complete(null));
+        waiting.add(grant, () -> turn.complete(null));
         return turn.thenCompose(_ -> start(read, bytes));
     }
 
@@ -75,15 +76,13 @@ public final class ReadWindow {
         });
     }
 
-    /** Takes from both ends in turn, so that a caller who comes after a flood does not wait for all of it. */
     private void startWaiting() {
         if (starting) {
             return;
         }
         starting = true;
         while (!waiting.isEmpty() && running() < window) {
-            newestNext = !newestNext;
-            (newestNext ? waiting.removeLast() : waiting.removeFirst()).run();
+            waiting.remove().run();
         }
         starting = false;
     }

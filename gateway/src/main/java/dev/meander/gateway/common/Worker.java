@@ -32,6 +32,7 @@ public record Worker(
         Set<Connection> connections,
         AtomicInteger commandWeight,
         ReadWindow reads,
+        EncodingQueue encoding,
         BackgroundQueue polygons,
         Semaphore parsing) {
     public Worker(Loop loop, AsyncClient client, Security security, Limits limits, Metrics metrics) {
@@ -50,6 +51,7 @@ public record Worker(
                 new HashSet<>(),
                 new AtomicInteger(),
                 new ReadWindow(),
+                new EncodingQueue(loop),
                 new BackgroundQueue(loop),
                 new Semaphore(1, true));
     }
@@ -70,6 +72,7 @@ public record Worker(
     /** Reads an item, in its turn. */
     public CompletableFuture<Optional<Item>> get(GuardedClient client, String layer, String id, boolean withValue) {
         return reads.run(
+client.grant(),
                 () -> client.get(layer, id, withValue),
                 found -> found.isPresent() ? found.get().contentBytes() : 0);
     }

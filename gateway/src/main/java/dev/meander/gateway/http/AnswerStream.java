@@ -61,7 +61,7 @@ final class AnswerStream {
     static void send(Exchange exchange, Search search, ItemsJson.Style style, boolean explain) {
         Worker worker = exchange.worker();
         worker.reads()
-                .run(
+                .run(exchange.client().grant(),
                         () -> {
                             AnswerStream stream =
                                     new AnswerStream(exchange, exchange.client().stream(search), style, explain);
@@ -109,7 +109,7 @@ final class AnswerStream {
                 unsent = scratch.take();
                 // Going on later lets the end, which usually comes with the page, be seen in the same step.
                 var _ = next.whenCompleteAsync(
-                        (_, _) -> run(), exchange.worker().loop());
+                        (_, _) -> run(), exchange.encoder());
                 return;
             }
             Optional<Answer> arrived = next.join();
@@ -142,9 +142,9 @@ final class AnswerStream {
         if (!exchange.wantsBody()) {
             pages.close();
         } else if (channel.isWritable() || !channel.isActive()) {
-            exchange.worker().loop().execute(this::run);
+            exchange.encoder().execute(this::run);
         } else {
-            exchange.onWake(this::run);
+            exchange.onWake(() -> exchange.encoder().execute(this::run));
         }
     }
 

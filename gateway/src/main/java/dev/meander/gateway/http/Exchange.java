@@ -1,5 +1,6 @@
 package dev.meander.gateway.http;
 
+import java.util.concurrent.Executor;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -132,6 +133,11 @@ final class Exchange {
     /** A public route has none. */
     GuardedClient client() {
         return requireNonNull(client);
+    }
+
+    /** Runs each part of a reply's encoding in the caller's turn. */
+    Executor encoder() {
+        return worker().encoding().forGrant(client().grant());
     }
 
     /** For every call that changes items. */

@@ -34,7 +34,7 @@ final class LayerCalls {
         GuardedClient client = exchange.client();
         CompletableFuture<ItemPage> read = exchange.worker()
                 .reads()
-                .run(() -> client.list(layer, limit, after, style.values()), LayerCalls::memoryOf);
+                .run(client.grant(), () -> client.list(layer, limit, after, style.values()), LayerCalls::memoryOf);
         read.thenAccept(page -> send(exchange, page, style)).exceptionally(thrown -> {
             exchange.fail(thrown);
             return null;

@@ -71,7 +71,7 @@ final class LongReply<T> {
         exchange.stream(type, part, last);
         Runnable goOn = () -> send(exchange.worker().scratch());
         if (!last && (aheadBytes > 0 || channel.isWritable() || !channel.isActive())) {
-            exchange.worker().loop().execute(goOn);
+            exchange.encoder().execute(goOn);
         } else if (!last) {
             exchange.onWake(goOn);
         }

@@ -133,7 +133,7 @@ final class ManyReads {
         result.conditionMemory = asked.search().conditionMemory();
         calls.add(() -> exchange.worker()
                 .reads()
-                .run(
+                .run(client.grant(),
                         () -> {
                             checkRoom(0);
                             return result.await(

@@ -38,7 +38,7 @@ final class ShapeCalls {
         Asked asked = Asked.of(exchange.target(), client);
         exchange.worker()
                 .reads()
-                .run(() -> asked.run(client), ShapeCalls::memoryOf)
+                .run(client.grant(), () -> asked.run(client), ShapeCalls::memoryOf)
                 .thenAccept(found -> send(exchange, asked, found))
                 .exceptionally(thrown -> {
                     exchange.fail(thrown);

@@ -1,5 +1,6 @@
 package dev.meander.gateway.resp;
 
+import java.util.concurrent.Executor;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -102,7 +103,7 @@ final class GeoSearch {
         return connection
                 .worker
                 .reads()
-                .run(() -> nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll(), done -> heldBytes)
+                .run(connection.client().grant(), () -> nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll(), done -> heldBytes)
                 .whenComplete((done, thrown) -> connection.release(heldBytes))
                 .thenApply(done -> this::write);
     }
@@ -116,7 +117,7 @@ final class GeoSearch {
         return connection
                 .client()
                 .search(bare(query.circleAround(centre)).nearest(limit))
-                .thenCompose(answer -> {
+                .thenComposeAsync(answer -> {
                     double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
                     trim(NEAREST);
                     boolean settled = matches.size() == query.count
@@ -127,7 +128,7 @@ final class GeoSearch {
                         return completedFuture(null);
                     }
                     return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
-                });
+                }, encoder());
     }
 
     private CompletableFuture<Void> gatherAll() {
@@ -137,19 +138,25 @@ final class GeoSearch {
     }
 
     private CompletableFuture<Void> gatherRest(Pages<Answer> pages) {
-        return pages.next().thenCompose(page -> {
-            if (page.isEmpty()) {
-                return completedFuture(null);
-            }
-            if (!connection.channel.isActive()) {
-                throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
-            }
-            gather(page.get());
-            if (query.count > 0 && matches.size() / 2 > query.count) {
-                trim(order());
-            }
-            return gatherRest(pages);
-        });
+        return pages.next()
+                .thenCompose(page -> page.isEmpty()
+                        ? completedFuture(null)
+                        : CompletableFuture.runAsync(() -> gatherPage(page.get()), encoder())
+                                .thenCompose(_ -> gatherRest(pages)));
+    }
+
+    private void gatherPage(Answer page) {
+        if (!connection.channel.isActive()) {
+            throw new MeanderException(ErrorCode.UNAVAILABLE, "the caller has gone");
+        }
+        gather(page);
+        if (query.count > 0 && matches.size() / 2 > query.count) {
+            trim(order());
+        }
+    }
+
+    private Executor encoder() {
+        return connection.worker.encoding().forGrant(connection.client().grant());
     }
 
     private void startOver() {

@@ -14,7 +14,12 @@ class ReadWindowTest {
     private final Queue<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
 
     private List<CompletableFuture<Long>> ask(int reads) {
+        return ask("", reads);
+    }
+
+    private List<CompletableFuture<Long>> ask(String grant, int reads) {
         return Stream.generate(() -> window.run(
+                        grant,
                         () -> {
                             CompletableFuture<Long> read = new CompletableFuture<>();
                             inFlight.add(read);
@@ -53,6 +58,17 @@ class ReadWindowTest {
             window.tick();
         }
         assertThat(inFlight).hasSize(1000);
+    }
+
+    @Test
+    void anotherGrantIsNeitherRefusedNorBuriedByAFloodThatGoesOn() {
+        assertThat(ask("flood", 20_000).getLast()).isCompletedExceptionally();
+        CompletableFuture<Long> quiet = ask("quiet", 1).getFirst();
+        for (int i = 0; i < ReadWindow.MIN_READS + 2; i++) {
+            ask("flood", 10);
+            inFlight.remove().complete(1L << 20);
+        }
+        assertThat(quiet).isCompleted();
     }
 
     @Test
