@@ -51,6 +51,30 @@ public final class Claim {
         return Longs.contains(tokens, token);
     }
 
+    /** Whether each group of the other claim is on the servers of one of these. */
+    public boolean hasVotersOf(Claim other) {
+        for (long[] theirs : other.groups) {
+            boolean found = false;
+            for (int i = 0; !found && i < groups.length; i++) {
+                found = areOnSameServers(groups[i], theirs);
+            }
+            if (!found) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean areOnSameServers(long[] voters, long[] others) {
+        int shared = 0;
+        for (long voter : voters) {
+            for (long other : others) {
+                shared += Ids.nodeOf(voter) == Ids.nodeOf(other) ? 1 : 0;
+            }
+        }
+        return shared == voters.length && shared == others.length;
+    }
+
     public LeaseClaim toWire() {
         LeaseClaim.Builder wire = LeaseClaim.newBuilder().setEndNanos(endNanos).addAllTokens(Longs.asList(tokens));
         for (long[] voters : groups) {

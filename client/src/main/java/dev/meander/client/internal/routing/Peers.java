@@ -1,5 +1,6 @@
 package dev.meander.client.internal.routing;
 
+import java.util.Arrays;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.FlatReply;
@@ -62,6 +63,10 @@ public final class Peers {
     private final HedgeDelay hedgeDelay;
     private final ClusterMap map;
     private final Map<Long, Peer> byNode = new HashMap<>();
+
+    /** Some of those, by the low bits of their ids. A search looks up a dozen, which in the map would each box a number. */
+    private final @Nullable Peer[] recent = new Peer[1024];
+
     /** The map's servers, as {@link #byNode} has them. */
     private List<Server> listed = List.of();
 
@@ -347,7 +352,15 @@ public final class Peers {
     /** Null if the map does not know the server, or it has gone for good. */
     @Nullable
     Peer ofReplica(long replica) {
-        return byNode().get(Ids.nodeOf(replica));
+        Map<Long, Peer> all = byNode();
+        long node = Ids.nodeOf(replica);
+        int slot = (int) node & (recent.length - 1);
+        Peer peer = recent[slot];
+        if (peer == null || peer.node() != node) {
+            peer = all.get(node);
+            recent[slot] = peer;
+        }
+        return peer;
     }
 
     /** For a message: it is down, or its link for reads has closed since it was last asked. */
@@ -383,6 +396,7 @@ public final class Peers {
         if (servers != listed) {
             servers.forEach(this::learn);
             listed = servers;
+            Arrays.fill(recent, null);
         }
         return byNode;
     }
