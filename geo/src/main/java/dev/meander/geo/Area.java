@@ -12,6 +12,11 @@ public sealed interface Area permits Vicinity, Box, Polygon {
      */
     List<Span> covering();
 
+    /** Such spans that may hold more ground, and take less time to find. Both ends need not agree on these. */
+    default List<Span> roughCovering() {
+        return covering();
+    }
+
     /** True if the span can hold a position in the area; false if it clearly cannot. Tighter than the covering. */
     boolean meets(Span span);
 }

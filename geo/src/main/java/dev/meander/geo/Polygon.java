@@ -60,6 +60,9 @@ public final class Polygon implements Area {
     /** More cut a box into so many pieces that few positions share one. */
     private static final int MOST_BORDERS = 8;
 
+    /** The circle around a larger polygon may meet many ranges that it does not. */
+    private static final double ROUGH_METERS = 2000;
+
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
         INSIDE,
@@ -303,6 +306,13 @@ public final class Polygon implements Area {
             covering = spans;
         }
         return spans;
+    }
+
+    /** Following the outline takes several times as long as searching a small polygon does. */
+    @Override
+    public List<Span> roughCovering() {
+        Circle around = boundingCircle();
+        return around.radiusMeters() <= ROUGH_METERS ? around.covering() : covering();
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.meander.geo;
 
+import java.util.ArrayList;
+import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2Point;
+import com.google.common.geometry.S2;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -153,6 +157,26 @@ class AreaTest {
             }
             assertThat(steradians / (Math.PI * Math.pow(meters / Geo.EARTH_RADIUS_METERS, 2)))
                     .isBetween(0.99, 12.0);
+        }
+    }
+
+    @Test
+    void aPolygonsRoughCoveringHoldsItsCornersAndItsMiddleAnywhere() {
+        for (int i = 0; i < 2000; i++) {
+            Position middle = places.any();
+            S2Point axis = Geo.point(middle.lat(), middle.lon());
+            S2Point aside = S2Point.mul(S2.ortho(axis), Math.pow(10, places.random.nextDouble(-7, -3)));
+            List<Position> ring = new ArrayList<>();
+            for (int corner = 0; corner < 5; corner++) {
+                S2LatLng at = new S2LatLng(S2Point.add(axis, aside.rotate(axis, corner * 2 * Math.PI / 5)));
+                ring.add(new Position(at.latDegrees(), at.lngDegrees()));
+            }
+            Polygon polygon = new Polygon(List.of(List.of(ring)));
+            SpanSet covering = new SpanSet(polygon.roughCovering());
+            ring.add(middle);
+            for (Position at : ring) {
+                assertTrue(!polygon.contains(at.lat(), at.lon()) || covering.contains(places.key(at)), at::toString);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import java.util.List;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
@@ -62,8 +63,8 @@ final class AreaSearch {
     }
 
     /** Returns false if the page filled up first. It also stops at the first absent keys in the area. */
-    boolean run(Survey survey) {
-        for (Span covered : area.covering()) {
+    boolean run(Survey survey, List<Span> covering) {
+        for (Span covered : covering) {
             for (Ground.Part part = survey.next(covered); part != null; part = survey.next(covered)) {
                 if (hits.bytes() >= enoughBytes || work() >= MAX_WORK) {
                     return false;

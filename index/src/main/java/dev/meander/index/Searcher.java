@@ -71,7 +71,7 @@ public final class Searcher {
     }
 
     /**
-     * Chooses the rows, and copies none yet.
+     * Chooses the rows of an answer that is of use only if it is whole, and copies none yet.
      *
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
@@ -79,11 +79,12 @@ public final class Searcher {
         return find(search, ground, false);
     }
 
-    private Found find(Search search, Ground ground, boolean measuresLast) {
+    private Found find(Search search, Ground ground, boolean mayBePart) {
         Found found = begin(search);
         if (search.limit() == 0) {
             AreaSearch page = new AreaSearch(search, kernels, found.hits, found.answered);
-            found.pageFull = !page.run(new Survey(ground));
+            Area area = search.area();
+            found.pageFull = !page.run(new Survey(ground), mayBePart ? area.covering() : area.roughCovering());
             found.mayRepeat = page.mayRepeat();
             if (found.hits.bytes() > search.pageBytes()) {
                 SharedKey.cut(search, found);
@@ -91,7 +92,7 @@ public final class Searcher {
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);
-            found.radiusMeters = nearest.run(new Survey(ground), measuresLast);
+            found.radiusMeters = nearest.run(new Survey(ground), mayBePart);
             found.gaveUp = nearest.gaveUp();
             if (found.hits.bytes() > MAX_NEAREST_BYTES) {
                 found.hits.makeBare();

@@ -79,7 +79,7 @@ public final class PlainSearches {
     }
 
     private int search(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
-        Area area = QueryRules.preparedArea(request);
+        Area area = QueryRules.preparedArea(request, Area::roughCovering);
         CausalClock clock = services.calls().causalClock();
         ByteBuffer frame;
         int rowBytes;

@@ -1,5 +1,6 @@
 package dev.meander.server.query;
 
+import java.util.function.Consumer;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
@@ -21,10 +22,14 @@ final class QueryRules {
 
     /** As {@link #checkedArea}, and ready to be searched under the locks. */
     static Area preparedArea(QueryRequest request) {
+        return preparedArea(request, Area::covering);
+    }
+
+    static Area preparedArea(QueryRequest request, Consumer<Area> cover) {
         Area area = checkedArea(request);
         if (request.hasPolygon() && request.getLimit() == 0) {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
-            var _ = area.covering();
+            cover.accept(area);
         }
         return area;
     }

@@ -1,5 +1,7 @@
 package dev.meander.client.internal.read;
 
+import dev.meander.geo.ClippedCircle;
+import dev.meander.geo.Area;
 import dev.meander.client.ClientStage;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
@@ -29,7 +31,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The usual search: a circle, or its nearest N, that one healthy server answers whole and in time. It sends the request that a
+ * The usual search: a circle, a box, a small polygon or the nearest N, which one healthy server answers whole and in time. It sends the request that a
  * {@link Query} would send first, and takes only that one outcome. On any other it <em>hands over</em> to a query, which adopts the
  * request. So the rules for hedges, retries, pages and notes are all there, and cost the usual search nothing.
  */
@@ -86,21 +88,25 @@ final class PlainSearch implements Calls.FlatReplies {
     private static boolean start(
             Scope scope, SearchSpec search, Trace trace, Consumer<List<Chunk>> onRows, Supplier<Query> otherwise) {
         Cluster cluster = scope.cluster;
-        if (!(search.area instanceof Circle circle)) {
+        Area area = search.area;
+        if (area instanceof ClippedCircle || (search.limit > 0 && !(area instanceof Circle))) {
             return false;
         }
-        Route route = cluster.map.route(new Key(circle.cell(), 0));
+        Route route = cluster.map.route(new Key(search.centre.cell(), 0));
         if (route == null) {
             return false;
         }
         List<Piece> pieces = List.of();
         Peer peer;
         if (search.limit > 0 || NearestQuery.isEverywhere(cluster, route)) {
-            peer = cluster.replicas.best(route, NearestQuery.around(cluster, route, circle), any -> true, List.of());
+            peer = cluster.replicas.best(
+                    route, NearestQuery.around(cluster, route, search.centre), any -> true, List.of());
         } else {
-            Division division = new OpenGround(circle).divide(circle.covering(), cluster.map, any -> true, MAX_RANGES);
+            Division division = new OpenGround(area).divide(area.roughCovering(), cluster.map, any -> true, MAX_RANGES);
             pieces = division.pieces();
             peer = division.whole() ? soleServer(cluster.replicas.plan(pieces, any -> true, List.of())) : null;
+            // A shape's centre may be outside it.
+            route = peer == null || area instanceof Circle ? route : pieces.get(0).route();
         }
         long now = cluster.loop.nanos();
         return peer != null
