@@ -98,6 +98,20 @@ public final class Cursor {
         return isCopied() ? copies : chunk().bytes;
     }
 
+    /** For a gateway: copies the id's {@link #idLength} bytes to the start of the array. */
+    public void copyId(byte[] into) {
+        Rows.copyId(chunk().bytes, headAt, into, 0);
+    }
+
+    /** For a gateway: as {@link #bytes}, but never a copy. It has the value at {@link #rawValueOffset}, and may lack the id. */
+    public byte[] rawBytes() {
+        return chunk().bytes;
+    }
+
+    public int rawValueOffset() {
+        return valueAt;
+    }
+
     public int idOffset() {
         return isCopied() ? copyAt : headAt + Rows.HEADER_BYTES;
     }

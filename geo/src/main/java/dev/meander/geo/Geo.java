@@ -50,12 +50,16 @@ public final class Geo {
     }
 
     static double arcMeters(double haversine) {
+        return 2 * EARTH_RADIUS_METERS * halfAngle(haversine);
+    }
+
+    /** Half of the angle that has this haversine, in radians. */
+    public static double halfAngle(double haversine) {
         double sine = Math.sqrt(haversine);
         // Up to 127 km, four terms of the series are as exact as asin, and much cheaper.
-        double half = haversine < 1e-4
+        return haversine < 1e-4
                 ? sine + sine * haversine * (1.0 / 6 + haversine * (3.0 / 40 + haversine * (15.0 / 336)))
                 : StrictMath.asin(Math.min(1, sine));
-        return 2 * EARTH_RADIUS_METERS * half;
     }
 
     /** No more than {@link #arcMeters}, and within a few parts in a billion of it. Up to 4,000 km it is far cheaper. */

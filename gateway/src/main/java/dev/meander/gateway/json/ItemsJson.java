@@ -39,6 +39,7 @@ public final class ItemsJson {
     /** Each item's text up to its id. Rows come grouped by layer, unless sorted. */
     private byte[] opening = {};
 
+    private byte[] id = {};
     private String layer = "";
     private long count;
 
@@ -97,13 +98,18 @@ public final class ItemsJson {
         double lat = row.lat();
         double lon = row.lon();
         double meters = row.distanceMeters();
-        byte[] bytes = row.bytes();
+        int idLength = row.idLength();
+        if (id.length < idLength + Long.BYTES) {
+            // Strings reads whole words.
+            id = new byte[2 * idLength + Long.BYTES];
+        }
+        row.copyId(id);
         open(row.layer());
-        Strings.add(out, bytes, row.idOffset(), row.idLength());
+        Strings.add(out, id, 0, idLength);
         position(lat, lon);
         out.add(DISTANCE).addDouble(meters);
         if (style.versions || style.values) {
-            content(row.version(), bytes, row.valueOffset(), row.valueLength());
+            content(row.version(), row.rawBytes(), row.rawValueOffset(), row.valueLength());
         }
         if (row.fieldBytes() > 0) {
             row.visitFields(fields);

@@ -1,5 +1,6 @@
 package dev.meander.gateway.resp;
 
+import dev.meander.protocol.KeySort;
 import java.util.concurrent.Executor;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -174,7 +175,8 @@ final class GeoSearch {
             Point point = Point.snapped(row.lat(), row.lon());
             double meters = centre.metersTo(point);
             if (query.contains(centre, point, meters)) {
-                byte[] id = Arrays.copyOfRange(row.bytes(), row.idOffset(), row.idOffset() + row.idLength());
+                byte[] id = new byte[row.idLength()];
+ row.copyId(id);
                 if (own == null || !Arrays.equals(id, own.id)) {
                     matches.add(new Match(id, point, meters));
                 }
@@ -204,7 +206,7 @@ final class GeoSearch {
     }
 
     private void trim(Comparator<Match> order) {
-        matches.sort(order);
+        KeySort.sort(matches, order.equals(FARTHEST) ? match -> -match.meters : Match::meters, order);
         if (query.count > 0 && matches.size() > query.count) {
             matches.subList(query.count, matches.size()).clear();
         }

@@ -1,5 +1,6 @@
 package dev.meander.gateway.resp;
 
+import dev.meander.geo.Geo;
 import dev.meander.client.Item;
 
 /**
@@ -49,7 +50,7 @@ record Point(double lat, double lon) {
         double to = Math.toRadians(other.lat);
         double along = Math.sin((to - from) / 2);
         double haversine = along * along + Math.cos(from) * Math.cos(to) * across * across;
-        return 2 * EARTH_RADIUS_METERS * Math.asin(Math.sqrt(Math.min(1, haversine)));
+        return 2 * EARTH_RADIUS_METERS * Geo.halfAngle(haversine);
     }
 
     double metersNorthOrSouthTo(Point other) {

@@ -1,5 +1,6 @@
 package dev.meander.client.internal.rows;
 
+import dev.meander.protocol.KeySort;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -67,24 +68,10 @@ public final class Row {
         }
     }
 
-    /**
-     * The rows in the order of an answer. Sorting longs is several times faster, and leaves only near ties to compare.
-     */
+    /** Puts the rows in the order of an answer, and returns them. */
     public static List<Row> listed(List<Row> rows) {
-        long indexMask = -1L >>> Long.numberOfLeadingZeros(rows.size() | 1);
-        long[] keys = new long[rows.size()];
-        Arrays.setAll(keys, i -> (Double.doubleToRawLongBits(rows.get(i).distanceMeters + 0.0) & ~indexMask) | i);
-        Arrays.sort(keys);
-        Row[] sorted = new Row[keys.length];
-        for (int from = 0, to = 0; from < keys.length; from = to) {
-            for (; to < keys.length && (keys[to] ^ keys[from]) <= indexMask; to++) {
-                sorted[to] = rows.get((int) (keys[to] & indexMask));
-            }
-            if (to - from > 1) {
-                Arrays.sort(sorted, from, to, LISTING);
-            }
-        }
-        return Arrays.asList(sorted);
+        KeySort.sort(rows, row -> row.distanceMeters, LISTING);
+        return rows;
     }
 
     /** Whether it keeps no other row's bytes in memory. */
