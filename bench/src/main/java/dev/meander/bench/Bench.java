@@ -46,7 +46,7 @@ public record Bench(
         ObjIntConsumer<Tally> onSecond) {
     private static final long SECOND = 1_000_000_000;
     /** What one thread generates with time to spare. Fewer lanes make larger bursts, for which clients wake less often. */
-    private static final int LANE_RATE = Integer.getInteger("laneRate", 100_000);
+    private static final int LANE_RATE = 100_000;
 
     private static final int PROBES = 500;
     private static final long STRAGGLER_MILLIS = 300;

@@ -16,7 +16,6 @@ import dev.meander.client.internal.write.PendingWrite;
 import dev.meander.client.internal.write.WriteSpec;
 import dev.meander.protocol.Loop;
 import dev.meander.protocol.Network;
-import dev.meander.protocol.Tune;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
@@ -159,7 +158,7 @@ public final class ClientLoop {
                 + Math.max(
                         readIntake.waitedNanos() / BEHIND_NANOS,
                         (readIntake.size() + session.reads.running())
-                                / Math.max(Tune.spread, cluster().peers.harmlessReads()));
+                                / cluster().peers.harmlessReads());
     }
 
     boolean hasBacklog() {
@@ -170,9 +169,6 @@ public final class ClientLoop {
     /** Whether the thread is about to start a few reads, which one more can join. The more it has in flight, the larger its batches. */
     boolean isGathering() {
         long waiting = readIntake.size();
-        if (Tune.old == 0) {
-            return waiting > 0 && waiting < Tune.max && readIntake.waitedNanos() < Tune.hold + BEHIND_NANOS;
-        }
         return waiting > 0
                 && waiting < Math.min(MAX_BATCH, ReadsInFlight.MIN_READS + session.reads.running())
                 && readIntake.waitedNanos() < BEHIND_NANOS;

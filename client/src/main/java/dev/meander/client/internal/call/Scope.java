@@ -117,7 +117,6 @@ public final class Scope {
             admitted = false;
             group.running.lazySet(group.running.get() - 1);
             group.usage.reads.decrementAndGet();
-            group.usage.waitingReads.ended();
         }
     }
 
