@@ -38,6 +38,26 @@ class WitnessTest {
     }
 
     @Test
+    void repliesThatWaitForOneWitnessAreEachJudgedByTheirOwnLease() {
+        long ended = cluster.leaseEndNanos;
+        cluster.missedNanos = 60_000 * MS;
+        cluster.searcherHasStoppedClock = true;
+        for (int id = 1; id <= 3; id++) {
+            for (long end : new long[] {ended + 120_000 * MS, ended}) {
+                cluster.server(id).once(QUERY, (request, serve) -> {
+                    cluster.leaseEndNanos = end;
+                    return serve.get();
+                });
+            }
+        }
+
+        List<CompletableFuture<Answer>> calls = List.of(client.search(HERE), client.search(HERE));
+
+        assertThat(calls.stream().map(call -> cluster.loop.await(call).explain().requests()))
+                .containsExactly(1, 2);
+    }
+
+    @Test
     void repliesThatHaveNoRoomToWaitForAWitnessAreAskedForAgain() {
         AsyncClient small = cluster.client(options -> options.withMaxAnswerBytes(800));
         IntStream.range(0, 200).forEach(i -> cluster.loop.await(small.search(HERE)));
