@@ -1,16 +1,16 @@
 package dev.meander.geo;
 
-import java.util.ArrayList;
-import com.google.common.geometry.S2LatLng;
-import com.google.common.geometry.S2Point;
-import com.google.common.geometry.S2;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.geometry.S2;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
+import com.google.common.geometry.S2LatLng;
+import com.google.common.geometry.S2Point;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,11 @@
 package dev.meander.index;
 
-import java.util.List;
 import dev.meander.geo.Area;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.geo.SpanSet;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One page of everything in an area. Parts are read in key order, and each layer's tree is pruned by its boxes. */

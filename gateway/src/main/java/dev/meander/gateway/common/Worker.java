@@ -72,7 +72,7 @@ public record Worker(
     /** Reads an item, in its turn. */
     public CompletableFuture<Optional<Item>> get(GuardedClient client, String layer, String id, boolean withValue) {
         return reads.run(
-client.grant(),
+                client.grant(),
                 () -> client.get(layer, id, withValue),
                 found -> found.isPresent() ? found.get().contentBytes() : 0);
     }

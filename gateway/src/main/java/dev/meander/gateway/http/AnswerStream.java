@@ -61,7 +61,8 @@ final class AnswerStream {
     static void send(Exchange exchange, Search search, ItemsJson.Style style, boolean explain) {
         Worker worker = exchange.worker();
         worker.reads()
-                .run(exchange.client().grant(),
+                .run(
+                        exchange.client().grant(),
                         () -> {
                             AnswerStream stream =
                                     new AnswerStream(exchange, exchange.client().stream(search), style, explain);
@@ -108,8 +109,7 @@ final class AnswerStream {
             if (!next.isDone()) {
                 unsent = scratch.take();
                 // Going on later lets the end, which usually comes with the page, be seen in the same step.
-                var _ = next.whenCompleteAsync(
-                        (_, _) -> run(), exchange.encoder());
+                var _ = next.whenCompleteAsync((_, _) -> run(), exchange.encoder());
                 return;
             }
             Optional<Answer> arrived = next.join();

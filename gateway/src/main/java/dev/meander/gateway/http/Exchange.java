@@ -1,6 +1,5 @@
 package dev.meander.gateway.http;
 
-import java.util.concurrent.Executor;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +37,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

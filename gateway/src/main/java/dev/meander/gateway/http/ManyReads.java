@@ -133,7 +133,8 @@ final class ManyReads {
         result.conditionMemory = asked.search().conditionMemory();
         calls.add(() -> exchange.worker()
                 .reads()
-                .run(client.grant(),
+                .run(
+                        client.grant(),
                         () -> {
                             checkRoom(0);
                             return result.await(

@@ -1,7 +1,5 @@
 package dev.meander.gateway.resp;
 
-import dev.meander.protocol.KeySort;
-import java.util.concurrent.Executor;
 import static dev.meander.gateway.common.Errors.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -15,11 +13,13 @@ import dev.meander.client.MeanderException;
 import dev.meander.client.Pages;
 import dev.meander.client.Search;
 import dev.meander.geo.Geo;
+import dev.meander.protocol.KeySort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +104,10 @@ final class GeoSearch {
         return connection
                 .worker
                 .reads()
-                .run(connection.client().grant(), () -> nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll(), done -> heldBytes)
+                .run(
+                        connection.client().grant(),
+                        () -> nearest ? gatherNearest(query.count + SPARE_NEIGHBOURS) : gatherAll(),
+                        done -> heldBytes)
                 .whenComplete((done, thrown) -> connection.release(heldBytes))
                 .thenApply(done -> this::write);
     }
@@ -118,18 +121,20 @@ final class GeoSearch {
         return connection
                 .client()
                 .search(bare(query.circleAround(centre)).nearest(limit))
-                .thenComposeAsync(answer -> {
-                    double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
-                    trim(NEAREST);
-                    boolean settled = matches.size() == query.count
-                            && (query.any
-                                    || limit - query.count >= MAX_SPARE_FOR_TIES
-                                    || matches.getLast().meters < farthest - Point.SNAP_METERS);
-                    if (settled || answer.size() < limit) {
-                        return completedFuture(null);
-                    }
-                    return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
-                }, encoder());
+                .thenComposeAsync(
+                        answer -> {
+                            double farthest = gather(answer) * Point.EARTH_RADIUS_METERS / Geo.EARTH_RADIUS_METERS;
+                            trim(NEAREST);
+                            boolean settled = matches.size() == query.count
+                                    && (query.any
+                                            || limit - query.count >= MAX_SPARE_FOR_TIES
+                                            || matches.getLast().meters < farthest - Point.SNAP_METERS);
+                            if (settled || answer.size() < limit) {
+                                return completedFuture(null);
+                            }
+                            return gatherNearest(Math.max(2 * limit, query.count + MAX_SPARE_FOR_TIES));
+                        },
+                        encoder());
     }
 
     private CompletableFuture<Void> gatherAll() {
@@ -176,7 +181,7 @@ final class GeoSearch {
             double meters = centre.metersTo(point);
             if (query.contains(centre, point, meters)) {
                 byte[] id = new byte[row.idLength()];
- row.copyId(id);
+                row.copyId(id);
                 if (own == null || !Arrays.equals(id, own.id)) {
                     matches.add(new Match(id, point, meters));
                 }

@@ -1,7 +1,7 @@
 package dev.meander.gateway.resp;
 
-import dev.meander.geo.Geo;
 import dev.meander.client.Item;
+import dev.meander.geo.Geo;
 
 /**
  * A position under Redis's geometry: its larger earth, and its grid of 2^26 steps each way. Items keep their exact

@@ -1,6 +1,5 @@
 package dev.meander.server.query;
 
-import java.util.function.Consumer;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.Key;
@@ -15,6 +14,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
+import java.util.function.Consumer;
 
 /** What a query must look like. */
 final class QueryRules {

@@ -1,7 +1,5 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.geo.ClippedCircle;
-import dev.meander.geo.Area;
 import dev.meander.client.ClientStage;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.read.OpenGround.Division;
@@ -14,7 +12,9 @@ import dev.meander.client.internal.routing.Replicas.Plan;
 import dev.meander.client.internal.routing.Witnesses;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
+import dev.meander.geo.ClippedCircle;
 import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Calls;
@@ -106,7 +106,9 @@ final class PlainSearch implements Calls.FlatReplies {
             pieces = division.pieces();
             peer = division.whole() ? soleServer(cluster.replicas.plan(pieces, any -> true, List.of())) : null;
             // A shape's centre may be outside it.
-            route = peer == null || area instanceof Circle ? route : pieces.get(0).route();
+            route = peer == null || area instanceof Circle
+                    ? route
+                    : pieces.get(0).route();
         }
         long now = cluster.loop.nanos();
         return peer != null

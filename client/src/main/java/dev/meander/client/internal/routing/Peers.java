@@ -1,6 +1,5 @@
 package dev.meander.client.internal.routing;
 
-import java.util.Arrays;
 import dev.meander.protocol.Calls;
 import dev.meander.protocol.ClusterMap;
 import dev.meander.protocol.FlatReply;
@@ -21,6 +20,7 @@ import dev.meander.wire.Server;
 import dev.meander.wire.Warmth;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.meander.client.internal.rows;
 
-import dev.meander.protocol.KeySort;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import dev.meander.geo.Key;
 import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Bookmark;
 import dev.meander.protocol.ItemName;
+import dev.meander.protocol.KeySort;
 import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.wire.WireItem;
