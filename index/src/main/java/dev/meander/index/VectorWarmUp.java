@@ -1,6 +1,8 @@
 package dev.meander.index;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +22,12 @@ final class VectorWarmUp {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
 
     private static final int MOST_RACES = 100;
+
+    /** It tries for so long whether it gets half of a core. A machine that stays full needs the vectors most, and so gets them in the end. */
+    private static final long TRIAL_NANOS = 40_000_000;
+
+    private static final Duration TRIAL_PAUSE = Duration.ofSeconds(4);
+    private static final int MOST_TRIALS = 30;
 
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
     private static volatile boolean done;
@@ -54,8 +62,25 @@ final class VectorWarmUp {
                 && ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
             Thread.ofPlatform().name("vector-warm-up").daemon().start(() -> {
                 Uninterruptibles.sleepUninterruptibly(DELAY);
+                awaitSpareCore();
                 done = race();
             });
+        }
+    }
+
+    /** The races and their compiling take seconds, which a server that has just started on few cores needs for its calls. */
+    private static void awaitSpareCore() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        for (int trial = 0; trial < MOST_TRIALS; trial++) {
+            long began = System.nanoTime();
+            long ranBefore = threads.getCurrentThreadCpuTime();
+            while (System.nanoTime() - began < TRIAL_NANOS) {
+                Thread.onSpinWait();
+            }
+            if (2 * (threads.getCurrentThreadCpuTime() - ranBefore) > System.nanoTime() - began) {
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(TRIAL_PAUSE);
         }
     }
 

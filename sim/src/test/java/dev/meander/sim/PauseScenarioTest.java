@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All servers stand still for longer than their right to lead lasts. None may hold that time against the others. */
 class PauseScenarioTest {
@@ -25,9 +26,7 @@ class PauseScenarioTest {
         Stage stage = new Stage(seed, servers, Map.of("range.max-items", "40"));
         stage.populate(ITEMS);
         stage.rest();
-        stage.cluster.network.setCensor(
-                message -> message.getControl().hasOrders() ? message.getDefaultInstanceForType() : message);
-        stage.world.runFor(10 * SECONDS);
+        stopPlanning(stage);
         long elections = stage.cluster.total("elections_won");
 
         List<Runnable> resumes =
@@ -45,13 +44,39 @@ class PauseScenarioTest {
         stage.finish();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void writesThatThePauseHasCaughtCostNoReaderItsPlaceAndNoLaterWriteItsTurn(int seed) {
+        Stage stage = new Stage(seed, 6, Map.of("range.max-items", "40"));
+        stage.populate(ITEMS);
+        stage.rest();
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MILLIS);
+        stopPlanning(stage);
+        write(stage, 0, 100, 4 * MILLIS, new ArrayList<>());
+        long dropped = stage.cluster.total("readers_dropped");
+
+        List<Runnable> resumes =
+                stage.cluster.machines.stream().map(Machine::pause).toList();
+        stage.world.runFor(8 * SECONDS);
+        resumes.forEach(Runnable::run);
+        stage.world.runFor(50 * MILLIS);
+        List<Outcome> outcomes = new ArrayList<>();
+        write(stage, 100, 100, 10 * MILLIS, outcomes);
+        stage.world.runFor(10 * SECONDS);
+
+        assertThat(outcomes).hasSize(100).extracting(Outcome::error).containsOnlyNulls();
+        assertThat(stage.cluster.total("readers_dropped")).isEqualTo(dropped);
+        stage.cluster.network.setCensor(message -> message);
+        stage.finish();
+    }
+
     @Test
     void aClientThatHasGivenUpOnARangeWaitsForItsElectionOnceItsServersAnswerAgain() {
         Stage stage = new Stage(1, 3, Map.of());
         stage.populate(10);
         List<Runnable> resumes =
                 stage.cluster.machines.stream().map(Machine::pause).toList();
-        write(stage, 80, new ArrayList<>());
+        write(stage, 0, 80, 100 * MILLIS, new ArrayList<>());
 
         // For a moment they answer the client, and not each other.
         stage.cluster.network.setCensor(message -> message.hasPeer() ? message.getDefaultInstanceForType() : message);
@@ -59,17 +84,26 @@ class PauseScenarioTest {
         resumes.forEach(Runnable::run);
         stage.world.runFor(300 * MILLIS);
         List<Outcome> outcomes = new ArrayList<>();
-        write(stage, 30, outcomes);
+        write(stage, 0, 30, 100 * MILLIS, outcomes);
         stage.world.runFor(11 * SECONDS);
 
         assertThat(outcomes).hasSize(30).extracting(Outcome::error).containsOnlyNulls();
         stage.finish();
     }
 
-    private static void write(Stage stage, int writes, List<Outcome> outcomes) {
-        for (int i = 0; i < writes; i++) {
+    /** Its moves and handovers would count as elections and as readers dropped. */
+    private static void stopPlanning(Stage stage) {
+        stage.cluster.network.setCensor(
+                message -> message.getControl().hasOrders() ? message.getDefaultInstanceForType() : message);
+        stage.world.runFor(10 * SECONDS);
+        stage.leadNothingBesideThePlanner();
+        stage.world.runFor(5 * SECONDS);
+    }
+
+    private static void write(Stage stage, int first, int writes, long gapNanos, List<Outcome> outcomes) {
+        for (int i = first; i < first + writes; i++) {
             stage.client.write(List.of(Edit.put(bike(i), stage.town.place())), outcomes::addAll);
-            stage.world.runFor(100 * MILLIS);
+            stage.world.runFor(gapNanos);
         }
     }
 }

@@ -25,6 +25,11 @@ public final class Gate {
     /** About what a write costs in all, over what it costs to begin. */
     private static final int WRITE_WEIGHT = 10;
 
+    /** A pass may begin writes for so long, or for as long as makes them half of a pass that is slow for other reasons. */
+    private static final long LEAST_WRITE_NANOS = MAX_SLICE_NANOS / WRITE_WEIGHT;
+
+    private static final long MOST_WRITE_NANOS = MAX_SLICE_NANOS / 2;
+
     private static final int SMALL_TIME_PER_PAGE_TIME = 4;
 
     /** A backlog that is younger may be only the burst that follows a pause or a failure. */
@@ -77,6 +82,8 @@ public final class Gate {
 
     /** What this pass has spent on beginning writes. */
     private long writeNanos;
+
+    private long allowedWriteNanos = LEAST_WRITE_NANOS;
 
     private int unparsed;
     private boolean inSlice;
@@ -170,7 +177,7 @@ public final class Gate {
     }
 
     private boolean hasTimeForWrites() {
-        return WRITE_WEIGHT * writeNanos < MAX_SLICE_NANOS;
+        return writeNanos < allowedWriteNanos;
     }
 
     private void runSoon(long nowNanos) {
@@ -185,6 +192,8 @@ public final class Gate {
         long start = loop.nanos();
         boolean hadSmall = !small.isEmpty();
         inSlice = true;
+        allowedWriteNanos =
+                Math.clamp((start - scheduledNanos) / (2 * WRITE_WEIGHT), LEAST_WRITE_NANOS, MOST_WRITE_NANOS);
         long now = runSmall(start, Math.clamp(SLICE_PER_WAIT * (start - scheduledNanos), SLICE_NANOS, MAX_SLICE_NANOS));
         now = runPages(now, now - start, !hadSmall);
         inSlice = false;

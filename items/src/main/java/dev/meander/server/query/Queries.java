@@ -121,7 +121,7 @@ public final class Queries {
             warming();
         }
         noteOutages();
-        double share = replicas.loadEstimator.isWarming() ? 1 : replicas.loadEstimator.crowdShare();
+        double share = replicas.loadEstimator.isCatchingUp() ? 1 : replicas.loadEstimator.crowdShare();
         shares = share >= 1
                 ? Map.of()
                 : replicas.overlapping(Span.GROUND).stream()

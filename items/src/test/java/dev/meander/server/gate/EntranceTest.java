@@ -131,6 +131,16 @@ class EntranceTest implements Loop {
     }
 
     @Test
+    void aPassThatIsSlowForOtherReasonsBeginsMore() {
+        flood.send(Message.newBuilder().setWrite(WriteRequest.getDefaultInstance()), 1000);
+        now += 160 * MS;
+
+        tasks.remove().run();
+
+        assertThat(flood.served).hasSize(81);
+    }
+
+    @Test
     void aThreadThatSeldomGetsAProcessorStillServesWhatIsNew() {
         for (int pass = 0; pass < 20; pass++) {
             flood.served.clear();

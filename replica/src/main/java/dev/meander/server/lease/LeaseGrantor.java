@@ -34,6 +34,9 @@ public final class LeaseGrantor {
         void confirm(Runnable confirmed);
 
         void send(Grant.Builder grant);
+
+        /** When its server last came out of a stall, in which it could hear no reader. */
+        long wokeNanos(long nowNanos);
     }
 
     /** A holder that has not applied what was committed so many ticks ago gets no more grants. */
@@ -271,7 +274,8 @@ public final class LeaseGrantor {
             boolean fit = isWanted(holder) && nowNanos - holder.lastAskedNanos() < termNanos;
             // The grants that a leader inherits may be over before their holders have had time to ask it.
             boolean unheard = holder.reportedNanos == 0 && nowNanos - electedNanos < termNanos;
-            boolean excused = mayRead(holder) && nowNanos - holder.lapsedNanos < PATIENCE_NANOS;
+            boolean excused = mayRead(holder)
+                    && nowNanos - Math.max(holder.lapsedNanos, leader.wokeNanos(nowNanos)) < PATIENCE_NANOS;
             boolean reads = listed
                     ? fit || unheard || excused || !holder.issued.isEmpty()
                     : fit && nowNanos >= holder.readmitNanos;

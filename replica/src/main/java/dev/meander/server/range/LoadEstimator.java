@@ -134,11 +134,13 @@ public final class LoadEstimator {
 
     /**
      * The longest wait of a write that does not show its range to be stuck. While an import's ranges are loaded, a write
-     * may wait for each replica in turn.
+     * may wait for each replica in turn. A stall of this server explains any.
      */
     public long explainedNanos() {
         Failover failover = services.map().failover();
-        return residency.isWarming() ? failover.catchUpNanos() : failover.stallNanos();
+        long now = services.loop().nanos();
+        long explained = residency.isWarming() ? failover.catchUpNanos() : failover.stallNanos();
+        return now - peers.wokeNanos(now) < explained ? Long.MAX_VALUE : explained;
     }
 
     /** Of the loop, from 0 to 1. */

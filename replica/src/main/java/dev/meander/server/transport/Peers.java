@@ -68,6 +68,7 @@ public final class Peers {
     private long failedNanos = Peer.NEVER;
 
     private long tickedNanos = Long.MAX_VALUE;
+    private long wokeNanos = Peer.NEVER;
 
     private boolean catchingUp;
     private boolean distant;
@@ -251,6 +252,14 @@ public final class Peers {
         return catchingUp;
     }
 
+    /** When this server last came out of a stall as long as an election. What it waits for has had no time before that. */
+    public long wokeNanos(long nowNanos) {
+        if (nowNanos - intervals.election() * intervals.tickNanos() > tickedNanos) {
+            wokeNanos = nowNanos;
+        }
+        return wokeNanos;
+    }
+
     public void beginStopping() {
         stopping = true;
     }
@@ -333,7 +342,7 @@ public final class Peers {
                 reconnect(peer, nowNanos);
             }
         }
-        failedNanos = nowNanos - intervals.election() * tickNanos > tickedNanos ? nowNanos : failedNanos;
+        failedNanos = Math.max(failedNanos, wokeNanos(nowNanos));
         tickedNanos = nowNanos;
         catchingUp = nowNanos - failedNanos < services.map().failover().catchUpNanos() || starvation.isUndecided();
         return calm;

@@ -223,6 +223,11 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
     }
 
     @Override
+    public long wokeNanos(long nowNanos) {
+        return Long.MIN_VALUE;
+    }
+
+    @Override
     public boolean isSteady() {
         return true;
     }

@@ -4,23 +4,31 @@ import dev.meander.protocol.ClusterMap.Route;
 import dev.meander.protocol.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The reads that wait for room in a {@link Window}. Each range has a line, and the lines take turns at each window, so a crowd
  * delays only itself. A read that has waited for some time is <em>overdue</em>. In an overload it is then shed. Otherwise
- * newer reads mostly go before it, so that the backlog of a failure does not make them late too.
+ * newer reads mostly go before it, so that the backlog of a failure does not make them late too. While any read is
+ * <em>stale</em>, the newest go first among the overdue too, and their lines before the others. New reads would otherwise all
+ * become overdue, and queue behind seconds of work.
  */
 public final class Backlog {
     /** Windows also open as time passes. */
     private static final long TICK_NANOS = 5_000_000;
 
     private static final long OVERDUE_NANOS = 15_000_000;
+
+    /** Longer than the failure of one server makes a call wait. */
+    private static final long STALE_NANOS = 2_000_000_000L;
 
     /** If the overdue had no turns of their own, callers that ask again as soon as they are answered would starve them. */
     private static final int TURNS_PER_OVERDUE = 4;
@@ -30,6 +38,9 @@ public final class Backlog {
 
     /** Shedding a read of which a part is done wastes that part. */
     private static final long SHED_BEGUN_NANOS = 500_000_000;
+
+    private static final Comparator<Place> OLDEST_FIRST =
+            Comparator.<Place>comparingLong(place -> place.sinceNanos).thenComparingLong(place -> place.number);
 
     /** A read that can wait. */
     public interface Waiter {
@@ -50,6 +61,7 @@ public final class Backlog {
         private final Line line;
         private final Waiter waiter;
         private final long sinceNanos;
+        private final long number = ++places;
 
         private Place(Line line, Waiter waiter, long sinceNanos) {
             this.line = line;
@@ -77,7 +89,7 @@ public final class Backlog {
 
     private static final class Line {
         final Set<Place> fresh = new LinkedHashSet<>();
-        final Set<Place> overdue = new LinkedHashSet<>();
+        final NavigableSet<Place> overdue = new TreeSet<>(OLDEST_FIRST);
 
         /** Those at which it has a turn. */
         final Set<Window> windows = new LinkedHashSet<>();
@@ -93,11 +105,11 @@ public final class Backlog {
         }
 
         /** Whether that read has left its place. */
-        boolean resumeNext(boolean overdueFirst) {
-            Set<Place> places = fresh.isEmpty() || (overdueFirst && !overdue.isEmpty()) ? overdue : fresh;
-            Place first = places.iterator().next();
-            first.waiter.resume();
-            return !places.contains(first);
+        boolean resumeNext(boolean oldestFirst, boolean stale) {
+            Set<Place> places = fresh.isEmpty() || (oldestFirst && !overdue.isEmpty()) ? overdue : fresh;
+            Place next = stale && !oldestFirst && fresh.isEmpty() ? overdue.last() : places.iterator().next();
+            next.waiter.resume();
+            return !places.contains(next);
         }
 
         void age(long now) {
@@ -120,9 +132,11 @@ public final class Backlog {
     /** Those that may have room, for the next pass of the loop. */
     private final Set<Window> opened = new LinkedHashSet<>();
 
+    private long places;
     private int replies;
     private int waiting;
     private boolean ticking;
+    private boolean stale;
 
     Backlog(Loop loop, Crowds crowds, OverloadDetector detector) {
         this.detector = detector;
@@ -138,6 +152,12 @@ public final class Backlog {
         (loop.nanos() - sinceNanos < OVERDUE_NANOS ? line.fresh : line.overdue).add(place);
         waiting++;
         place.await(windows);
+        for (int i = 0; stale && i < windows.size(); i++) {
+            ArrayDeque<Line> next = turns.get(windows.get(i));
+            if (next != null && next.remove(line)) {
+                next.addFirst(line);
+            }
+        }
         if (!ticking) {
             ticking = true;
             loop.schedule(TICK_NANOS, this::tick);
@@ -147,8 +167,8 @@ public final class Backlog {
 
     /** A reply has freed a place in this window. Now and then it goes to an overdue read, before the reply's caller can take it. */
     public void replied(Window window, long now) {
+        detector.answered(1);
         if (waiting > 0) {
-            detector.answered();
             if (++replies % TURNS_PER_OVERDUE == 0) {
                 serve(window, 1, true, now);
             }
@@ -179,11 +199,11 @@ public final class Backlog {
     }
 
     /** Lets up to so many go on, and returns how many more it could have. */
-    private int serve(Window window, int most, boolean overdueFirst, long now) {
+    private int serve(Window window, int most, boolean oldestFirst, long now) {
         ArrayDeque<Line> next = turns.get(window);
         int left = most;
         for (int passed = 0; next != null && passed < next.size() && left > 0 && window.hasRoom(now); ) {
-            Line line = next.remove();
+            Line line = stale && oldestFirst ? next.removeLast() : next.removeFirst();
             if (!line.isEmpty() && !crowds.hasRoom(line.route, now)) {
                 next.add(line);
                 passed++;
@@ -192,7 +212,7 @@ public final class Backlog {
             line.windows.remove(window);
             // A line that can make no use of the room loses its turns here, or it would be planned again at every
             // reply.
-            if (!line.isEmpty() && line.resumeNext(overdueFirst)) {
+            if (!line.isEmpty() && line.resumeNext(oldestFirst, stale)) {
                 left--;
                 passed = 0;
                 if (line.windows.add(window)) {
@@ -211,11 +231,15 @@ public final class Backlog {
         boolean overloaded = detector.shedsReads(waiting, now);
         for (Line line : List.copyOf(lines.values())) {
             line.age(now);
-            if ((overloaded || crowds.hasLasted(line.route, now)) && shed(line, now) && overloaded) {
-                detector.shed(now);
+            if (overloaded) {
+                detector.shed(shed(line, now));
+            } else if (crowds.hasLasted(line.route, now)) {
+                shed(line, now);
             }
         }
         lines.values().removeIf(Line::isEmpty);
+        stale = lines.values().stream()
+                .anyMatch(line -> !line.overdue.isEmpty() && now - line.overdue.first().sinceNanos > STALE_NANOS);
         ticking = waiting > 0;
         if (ticking) {
             loop.schedule(TICK_NANOS, this::tick);
@@ -224,8 +248,8 @@ public final class Backlog {
         }
     }
 
-    /** Whether it has shed any. */
-    private boolean shed(Line line, long now) {
+    /** Returns how many it has shed. */
+    private int shed(Line line, long now) {
         List<Place> late = line.overdue.stream()
                 .filter(place -> !place.waiter.isPatient()
                         && (!place.waiter.hasBegun() || now - place.sinceNanos > SHED_BEGUN_NANOS))
@@ -234,6 +258,6 @@ public final class Backlog {
             place.leave();
             place.waiter.shed(line.route);
         }
-        return !late.isEmpty();
+        return late.size();
     }
 }

@@ -3,7 +3,8 @@ package dev.meander.client.internal.routing;
 /**
  * Tells an overload from a burst or a failure, by the calls that wait for room in a {@link Window}. Only in an overload does
  * their number not fall for seconds on end, though servers are answering, and reach half a second's answers. A few calls
- * that wait for one slowed server are no overload. It is over once no call has had to be shed for a while.
+ * that wait for one slowed server are no overload. It is over once only a small share has had to be shed for a while. If any
+ * one that is shed made it last, the hiccups of a busy cluster would keep it going for good.
  */
 public final class OverloadDetector {
     private static final long PERIOD_NANOS = 1_000_000_000;
@@ -14,24 +15,27 @@ public final class OverloadDetector {
     /** The backlog of a failure of 2 s takes this long to clear at two thirds of capacity, and not evenly for all clients. */
     private static final long CATCH_UP_NANOS = 4_000_000_000L;
 
-    private static final long CALM_NANOS = 2_000_000_000L;
+    private static final long CALM_NANOS = 2_500_000_000L;
+
+    private static final int ANSWERED_PER_SHED = 10;
 
     private long periodEndNanos = Long.MIN_VALUE / 2;
     private int reads;
     private int writes;
     private int waitingBefore;
     private int waitingEarlier;
-    private int answered;
+    private long answered;
+    private long shed;
     private long excusedUntilNanos = Long.MIN_VALUE;
     private int backedUpPeriods;
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
-    /** A server has answered a call, if only to say that it is busy. */
-    public void answered() {
-        answered++;
+    /** A server has answered so many calls, if only to say that it is busy. */
+    public void answered(int calls) {
+        answered += calls;
     }
 
-    /** A server has just come back, so the backlog may be that of its absence. */
+    /** A server has just come back, or is needed though it is still cold. So the backlog may be that of its absence. */
     void cameBack(long now) {
         excusedUntilNanos = now + CATCH_UP_NANOS;
     }
@@ -61,19 +65,21 @@ public final class OverloadDetector {
         if (now >= periodEndNanos) {
             boolean watched = now < periodEndNanos + PERIOD_NANOS / 2;
             backedUpPeriods = watched && answered > 0 && !isCatchingUp(now) && waiting > 0 ? backedUpPeriods + 1 : 0;
-            if (backedUpPeriods >= PERIODS && waiting >= waitingEarlier && 2L * waiting >= answered) {
-                shed(now);
+            boolean begins = backedUpPeriods >= PERIODS && waiting >= waitingEarlier && 2L * waiting >= answered;
+            if (begins || (isShedding(now) && ANSWERED_PER_SHED * shed > answered)) {
+                overloadedUntilNanos = now + CALM_NANOS;
             }
             waitingEarlier = waitingBefore;
             periodEndNanos = now + PERIOD_NANOS;
             waitingBefore = waiting;
             answered = 0;
+            shed = 0;
         }
         return isShedding(now);
     }
 
-    /** A call has been refused for the overload, which therefore lasts. */
-    public void shed(long now) {
-        overloadedUntilNanos = now + CALM_NANOS;
+    /** So many calls have been refused for the overload. */
+    public void shed(int calls) {
+        shed += calls;
     }
 }

@@ -467,6 +467,9 @@ public final class Peers {
         peer.warmth = warmth;
         if (peer.isCold()) {
             peer.reads.beWary(now);
+            if (peer.reads.inFlight(now) > 0) {
+                overload.cameBack(now);
+            }
         }
         peer.warmthNanos = now;
         lastHeard = peer.relay == null ? peer : lastHeard;

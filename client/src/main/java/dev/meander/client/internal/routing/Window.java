@@ -16,6 +16,7 @@ public final class Window {
     /** Far below the wait from which a server refuses, and far above what it needs to stay busy. */
     private static final long TARGET_NANOS = 15_000_000;
 
+    private static final int TOOK_PER_TARGET = 4;
     private static final double LEAST_EASE = -3;
     private static final double LEAST = 1.0 / 32;
 
@@ -73,6 +74,12 @@ public final class Window {
     /** By the server's own word, which neither distance, nor a large answer, nor a slow client can falsify. */
     public static double easeOf(Message reply) {
         return easeOf(reply.getQueuedMs());
+    }
+
+    /** For a request that takes long anyway. Beside that, a short wait shows no queue, but a server that runs only now and then. */
+    public static double easeOf(Message reply, long tookNanos) {
+        return Math.max(
+                LEAST_EASE, 1 - reply.getQueuedMs() * 1e6 / Math.max(TARGET_NANOS, tookNanos / TOOK_PER_TARGET));
     }
 
     public static double easeOf(int queuedMillis) {

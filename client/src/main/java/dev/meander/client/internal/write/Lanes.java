@@ -164,7 +164,7 @@ final class Lanes {
                 while (!lane.singles.isEmpty() && now - lane.singles.first().waitingSinceNanos > SHED_NANOS) {
                     // One home's refusals say nothing of reads.
                     if (overloaded) {
-                        cluster.overload.shed(now);
+                        cluster.overload.shed(1);
                     }
                     owner.refuse(lane.singles.remove(), now < refusingUntilNanos + CAUSE_NANOS ? homesRefusal : SHED);
                 }

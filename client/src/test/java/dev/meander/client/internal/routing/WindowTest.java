@@ -2,6 +2,7 @@ package dev.meander.client.internal.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.meander.wire.Message;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {
@@ -47,6 +48,14 @@ class WindowTest {
             sent += round(40);
         }
         assertThat(sent).isLessThan(40);
+    }
+
+    @Test
+    void aWaitCountsAsLateOnlyIfItIsMuchOfTheRequestsTime() {
+        Message reply = Message.newBuilder().setQueuedMs(40).build();
+
+        assertThat(Window.easeOf(reply, 80 * MS)).isNegative();
+        assertThat(Window.easeOf(reply, 400 * MS)).isPositive();
     }
 
     @Test

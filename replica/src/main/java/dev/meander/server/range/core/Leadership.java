@@ -667,5 +667,10 @@ public final class Leadership {
         public void send(Grant.Builder grant) {
             peers.to(Ids.nodeOf(grant.getTo())).addGrants(grant);
         }
+
+        @Override
+        public long wokeNanos(long nowNanos) {
+            return peers.wokeNanos(nowNanos);
+        }
     }
 }
