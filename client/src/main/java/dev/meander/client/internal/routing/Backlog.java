@@ -107,7 +107,9 @@ public final class Backlog {
         /** Whether that read has left its place. */
         boolean resumeNext(boolean oldestFirst, boolean stale) {
             Set<Place> places = fresh.isEmpty() || (oldestFirst && !overdue.isEmpty()) ? overdue : fresh;
-            Place next = stale && !oldestFirst && fresh.isEmpty() ? overdue.last() : places.iterator().next();
+            Place next = stale && !oldestFirst && fresh.isEmpty()
+                    ? overdue.last()
+                    : places.iterator().next();
             next.waiter.resume();
             return !places.contains(next);
         }
