@@ -79,6 +79,7 @@ public final class Frames {
         out.putVarint(index);
     }
 
+    @SuppressWarnings("EnumOrdinal") // That enum's order is part of the format.
     static void writeCount(boolean ground, Stream.Count count, long firstNumber, int records, ByteSink out) {
         out.putVarint(COUNT);
         out.putVarint(ground ? 1 : 0);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * become of them. The package {@code range.stream} has the rules.
  */
 public final class Stream {
-    /** What a count says of its records. */
+    /** What a count says of its records. Frames name these by their order. */
     public enum Count {
         SYNCED,
         APPLIED,
