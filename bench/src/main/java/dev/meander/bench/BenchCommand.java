@@ -2,6 +2,7 @@ package dev.meander.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.meander.bench.peers.ZonesCommand;
 import dev.meander.bench.Ceiling.Trial;
 import dev.meander.bench.floor.FloorCommand;
 import dev.meander.bench.peers.PeersCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Option;
             WatchCommand.class,
             FloorCommand.class,
             PeersCommand.class,
+            ZonesCommand.class,
             PlacementCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {

@@ -228,7 +228,7 @@ public final class PeersCommand implements Callable<Integer> {
         return rows;
     }
 
-    private static double tenths(double value) {
+    static double tenths(double value) {
         return Math.round(value * 10) / 10.0;
     }
 }

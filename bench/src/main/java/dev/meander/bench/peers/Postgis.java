@@ -30,52 +30,21 @@ import org.postgresql.copy.PGCopyOutputStream;
  * buffers, prepared statements with generic plans, and binary results.
  */
 final class Postgis implements Contender {
-    private static final String SETTINGS = "shared_buffers=2GB work_mem=64MB maintenance_work_mem=1GB"
-            + " max_wal_size=16GB checkpoint_timeout=1h random_page_cost=1.1 jit=off autovacuum=off"
-            + " max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan unix_socket_directories=";
-
-    private final String password = UUID.randomUUID().toString();
+    private final Postgres server;
     private final Places places;
-    private final int port;
-    private final Process server;
 
     Postgis(Programs programs, Path bin, Places places) throws IOException, SQLException {
+        this.server = new Postgres(programs, bin);
         this.places = places;
-        port = Programs.freePort();
-        Path home = Files.createDirectory(programs.dir.resolve("postgres"));
-        Path secret = Files.writeString(home.resolve("password"), password);
-        List<String> user = List.of();
-        // PostgreSQL refuses to run as root.
-        if (System.getProperty("user.name").equals("root")) {
-            user = List.of("setpriv", "--reuid", "postgres", "--regid", "postgres", "--init-groups");
-            Files.setOwner(
-                    home, home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
-        }
-        String data = home.resolve("data").toString();
-        List<String> init = new ArrayList<>(user);
-        init.addAll(List.of(bin + "/initdb", "-D", data, "--pwfile=" + secret));
-        init.addAll(List.of("-A", "scram-sha-256", "-U", "postgres", "-E", "UTF8", "--no-locale"));
-        Process initdb = programs.start("initdb", init);
-        programs.await("initdb", initdb, () -> initdb.exitValue() == 0);
-        Files.delete(secret);
-
-        List<String> command = new ArrayList<>(user);
-        command.addAll(List.of(bin + "/postgres", "-D", data, "-p", "" + port, "-h", "127.0.0.1"));
-        Splitter.on(' ').split(SETTINGS).forEach(setting -> command.add("--" + setting));
-        server = programs.start("postgres", command);
-        programs.await("postgres", server, () -> {
-            connect().close();
-            return true;
-        });
         load(places);
     }
 
     private void load(Places places) throws IOException, SQLException {
-        try (Connection connection = connect();
+        try (Connection connection = server.connect();
                 Statement sql = connection.createStatement()) {
             sql.execute("CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm;"
                     + " CREATE TABLE items (id text NOT NULL, g geography(Point) NOT NULL, v bytea)");
-            try (Writer copy = copyInto(connection, "items")) {
+            try (Writer copy = Postgres.copyInto(connection, "items")) {
                 for (long item = 0; item < places.world.items(); item++) {
                     Spot spot = places.spot(item);
                     String value = HexFormat.of().formatHex(places.world.value(item));
@@ -91,11 +60,6 @@ final class Postgis implements Contender {
         }
     }
 
-    private static Writer copyInto(Connection connection, String table) throws SQLException {
-        return new BufferedWriter(new OutputStreamWriter(
-                new PGCopyOutputStream(connection.unwrap(PGConnection.class), "COPY " + table + " FROM STDIN"), UTF_8));
-    }
-
     /** Each condition that is timed has a partial index of its own, which is the best that any index can do for it. */
     private static void loadFleet(Connection connection, Places places) throws IOException, SQLException {
         try (Statement sql = connection.createStatement()) {
@@ -106,7 +70,7 @@ final class Postgis implements Contender {
                     Places.FLEET,
                     spot -> rows.append(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot)
                             + "\tfree\n"));
-            try (Writer copy = copyInto(connection, "items_fleet")) {
+            try (Writer copy = Postgres.copyInto(connection, "items_fleet")) {
                 copy.append(rows);
             }
             sql.execute(
@@ -130,20 +94,12 @@ final class Postgis implements Contender {
 
     @Override
     public List<ProcessHandle> processes() {
-        return Stream.concat(Stream.of(server.toHandle()), server.descendants()).toList();
+        return server.processes();
     }
 
     @Override
     public Session open() throws SQLException {
-        return new Line(connect(), places);
-    }
-
-    private Connection connect() throws SQLException {
-        return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + port
-                        + "/postgres?prepareThreshold=1&stringtype=unspecified&sslmode=disable",
-                "postgres",
-                password);
+        return new Line(server.connect(), places);
     }
 
     private static String point(double lat, double lon) {
