@@ -10,14 +10,12 @@ import java.util.SplittableRandom;
  * Made-up zones in the bench's cities. Most are car parks and squares, of 20 to 200 m and 4 to 24 vertices. One in twenty is a district, of 0.3 to 1.5 km and up to
  * 300 vertices. One in five hundred is a service area, of 3 to 20 km and up to 5,000.
  */
-record Zones(World world) {
+record Zones(World world, int spacing) {
     static final String LAYER = "zones";
 
-    /** The smallest world that has cities. */
-    private static final int LEAST_ITEMS = 50_000;
-
-    Zones(int count) {
-        this(new World(1, Math.max(LEAST_ITEMS, count)));
+    /** A zone lies at every so-manyth item of a world that is as crowded as ever. */
+    Zones(int count, int spacing) {
+        this(new World(1, Math.max(1000, (long) count * spacing)), spacing);
     }
 
     /** One closed ring, which wavers about its middle. */
@@ -26,7 +24,7 @@ record Zones(World world) {
         int kind = random.nextInt(500);
         double meters = kind == 0 ? between(3000, 20_000, random) : kind <= 25 ? between(300, 1500, random) : between(20, 200, random);
         int vertices = (int) (kind == 0 ? between(500, 5000, random) : kind <= 25 ? between(30, 300, random) : between(4, 25, random));
-        Position middle = world.position(zone);
+        Position middle = world.position((long) zone * spacing);
         List<Position> ring = new ArrayList<>();
         double step = Math.min(0.3, 2 / Math.sqrt(vertices) / 3);
         double reach = 0.75;
@@ -41,7 +39,7 @@ record Zones(World world) {
 
     /** Within 200 m of the middle of one of the first so many zones. */
     Position place(int zones, SplittableRandom random) {
-        return World.offset(world.position(random.nextInt(zones)), random.nextDouble(-140, 140), random.nextDouble(-140, 140));
+        return World.offset(world.position((long) random.nextInt(zones) * spacing), random.nextDouble(-140, 140), random.nextDouble(-140, 140));
     }
 
     private static double between(double low, double high, SplittableRandom random) {

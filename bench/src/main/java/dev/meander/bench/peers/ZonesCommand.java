@@ -68,6 +68,9 @@ public final class ZonesCommand implements Callable<Integer> {
     @Option(names = "--zones", paramLabel = "N", description = "Default: 100000.")
     private int count = 100_000;
 
+    @Option(names = "--spacing", paramLabel = "N", description = "One zone for so many items of a city. Fewer make them overlap more. Default: 500.")
+    private int spacing = 500;
+
     @Option(names = "--subdivide", paramLabel = "N", description = "The most vertices of a piece in PostGIS. Default: 32.")
     private int subdivide = 32;
 
@@ -94,8 +97,9 @@ public final class ZonesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         checkArgument(count >= 100 && count <= 5_000_000, "--zones must be from 100 to 5000000");
+        checkArgument(spacing >= 1 && spacing <= 800, "--spacing must be from 1 to 800");
         checkArgument(seconds >= 0.1 && seconds <= 600, "--duration must be from 0.1 to 600");
-        Zones zones = new Zones(count);
+        Zones zones = new Zones(count, spacing);
         List<Geometry> all = IntStream.range(0, count)
                 .parallel()
                 .mapToObj(zone -> Geometries.polygon(zones.rings(zone)))

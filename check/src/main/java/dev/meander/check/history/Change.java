@@ -30,6 +30,7 @@ public record Change(
      * @param removed the fields that a patch takes away
      * @param ttl in seconds, or 0 if none is given
      * @param key its request key, or empty
+     * @param outline that of a put of a shape
      */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public record Extras(
@@ -38,7 +39,8 @@ public record Change(
             List<String> removed,
             List<Where> where,
             double ttl,
-            String key) {
+            String key,
+ @Nullable Polygon outline) {
         public static final Extras NONE = put(Map.of());
 
         public Extras {
@@ -49,11 +51,15 @@ public record Change(
         }
 
         public static Extras put(Map<String, Object> fields) {
-            return new Extras(false, fields, List.of(), List.of(), 0, "");
+            return new Extras(false, fields, List.of(), List.of(), 0, "", null);
         }
 
         public static Extras patch(Map<String, Object> fields, String... removed) {
-            return new Extras(true, fields, List.of(removed), List.of(), 0, "");
+            return new Extras(true, fields, List.of(removed), List.of(), 0, "", null);
+        }
+
+        public static Extras shape(Polygon outline) {
+            return new Extras(false, Map.of(), List.of(), List.of(), 0, "", outline);
         }
 
         /** With a null for each that is removed. */
@@ -64,15 +70,15 @@ public record Change(
         }
 
         public Extras onlyIf(Where... conditions) {
-            return new Extras(patch, fields, removed, List.of(conditions), ttl, key);
+            return new Extras(patch, fields, removed, List.of(conditions), ttl, key, outline);
         }
 
         public Extras lasting(double seconds) {
-            return new Extras(patch, fields, removed, where, seconds, key);
+            return new Extras(patch, fields, removed, where, seconds, key, outline);
         }
 
         public Extras keyed(String other) {
-            return new Extras(patch, fields, removed, where, ttl, other);
+            return new Extras(patch, fields, removed, where, ttl, other, outline);
         }
     }
 

@@ -8,7 +8,8 @@ public enum Promise {
     WHOLE(4, "Whole or nothing: through rebalancing and lost majorities"),
     LOCAL(5, "Local: only servers whose ranges meet the covering"),
     FEED(6, "Feed: every change once and in order, or an error"),
-    WATCH(7, "Watches and fences: no visit missed or made up, through every resumption");
+    WATCH(7, "Watches and fences: no visit missed or made up, through every resumption"),
+    SHAPES(8, "Shapes: those that contain the point, with the old outline or the new one");
 
     public final int number;
     public final String text;

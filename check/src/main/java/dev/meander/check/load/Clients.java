@@ -183,6 +183,37 @@ public final class Clients implements AutoCloseable {
         recorder.add(new Read(query, new Call(Role.LOAD, false, start, end, 0, Event.OK, ""), copies, 0, 0, null));
     }
 
+    /** Not before the upgrade. */
+    boolean takesShapes(String layer) {
+        try {
+            patient.containing(layer, World.STADIUM);
+            return true;
+        } catch (MeanderException e) {
+            return !String.valueOf(e.getMessage()).contains(RequestLimits.SHAPES_NEED_UPGRADE);
+        }
+    }
+
+    /** Now and then as the condition of a write. */
+    void lookUp(String layer, Place place, RandomGenerator random) {
+        Door door = anyDoor(random);
+        long start = recorder.now();
+        List<String> items = List.of();
+        List<String> shown = List.of();
+        MeanderException failure = null;
+        try {
+            if (door instanceof JavaDoor java && random.nextInt(5) == 0) {
+                items = java.inTheWay(layer, place);
+            } else {
+                List<Event.Copy> shapes = door.containing(layer, place);
+                items = shapes.stream().map(Event.Copy::item).toList();
+                shown = shapes.stream().map(Event.Copy::value).toList();
+            }
+        } catch (MeanderException e) {
+            failure = e;
+        }
+        recorder.add(new Event.Lookup(layer, place, ended(Role.LOAD, door, start, true, failure), items, shown));
+    }
+
     void count(Query query, RandomGenerator random) {
         count(query, Role.LOAD, query.searches() ? anyDoor(random) : hasty.get(random.nextInt(hasty.size())));
     }

@@ -1,5 +1,6 @@
 package dev.meander.check.load;
 
+import dev.meander.check.history.Place;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Crossing;
@@ -37,6 +38,9 @@ interface Door extends AutoCloseable {
     Rows read(Query query);
 
     long count(Query query);
+
+    /** The shapes of the layer that contain the place. */
+    List<Copy> containing(String layer, Place place);
 
     Page changes(Subscription feed, @Nullable String cursor, int limit, Duration wait);
 

@@ -82,6 +82,9 @@ final class HttpDoor implements Door {
         if (!extras.sentFields().isEmpty()) {
             body.put("fields", extras.sentFields());
         }
+        if (extras.outline() != null) {
+            body.put("geometry", geometry(extras.outline()));
+        }
         if (extras.ttl() > 0) {
             body.put("ttl_s", extras.ttl());
         }
@@ -129,6 +132,16 @@ final class HttpDoor implements Door {
 
     private static Map<String, Object> geometry(Polygon polygon) {
         return Map.of("type", "Polygon", "coordinates", polygon.closed(place -> List.of(place.lon(), place.lat())));
+    }
+
+    @Override
+    public List<Copy> containing(String layer, Place place) {
+        List<String> parameters = List.of("layer=" + layer, "lat=" + place.lat(), "lon=" + place.lon(), "versions=true");
+        return send("GET", target("/v1/containing", parameters), null)
+                .required("items")
+                .valueStream()
+                .map(shape -> row(shape).copy())
+                .toList();
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.meander.check.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.meander.client.ErrorCode;
+import dev.meander.client.Geometries;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
@@ -54,6 +56,28 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             return new Saved(outcome.version(), outcome.existed());
         } catch (CompletionException e) {
             throw e.getCause() instanceof MeanderException error ? error : e;
+        }
+    }
+
+    @Override
+    public List<Copy> containing(String layer, Place place) {
+        return client.containing(Search.point(place.lat(), place.lon()).layers(layer)).items().stream()
+                .map(shape -> row(shape, 0).copy())
+                .toList();
+    }
+
+    /** The same as the ids that rule a write out. That needs an item which never exists, and so saves nothing. */
+    List<String> inTheWay(String layer, Place place) {
+        try {
+            client.write(Write.put(layer, "nobody", place.lat(), place.lon(), new byte[0])
+                    .ifPresent()
+                    .outside(layer));
+            throw new IllegalStateException("a put that needs its item has made one");
+        } catch (MeanderException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            return e.zones().stream().map(id -> layer + "/" + id).toList();
         }
     }
 
@@ -160,6 +184,9 @@ record JavaDoor(MeanderClient client, Duration timeout) implements Door {
             write = place == null ? Write.delete(layer, id) : Write.put(layer, id, place.lat(), place.lon(), value);
         }
         write = extras.sentFields().isEmpty() ? write : write.fields(extras.sentFields());
+        if (extras.outline() != null) {
+            write = write.geometry(Geometries.polygon(extras.outline().closed(at -> new Position(at.lat(), at.lon()))));
+        }
         write = change.unfolded() ? write.unfolded() : write;
         write = extras.ttl() == 0 ? write : write.ttlSeconds(extras.ttl());
         for (Where where : extras.where()) {

@@ -184,7 +184,7 @@ class DoctoredOutagesTest {
     @Test
     void anEmptyRecordProvesNothing() {
         assertThat(Judge.judge(List.of()).all())
-                .hasSize(7)
+                .hasSize(8)
                 .allMatch(verdict -> verdict.result() == Verdicts.Result.NOT_EXERCISED);
     }
 
