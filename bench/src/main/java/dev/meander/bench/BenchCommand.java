@@ -2,10 +2,10 @@ package dev.meander.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.meander.bench.peers.ZonesCommand;
 import dev.meander.bench.Ceiling.Trial;
 import dev.meander.bench.floor.FloorCommand;
 import dev.meander.bench.peers.PeersCommand;
+import dev.meander.bench.peers.ZonesCommand;
 import dev.meander.bench.placement.PlacementCommand;
 import dev.meander.bench.report.Figures;
 import dev.meander.bench.report.Result;

@@ -22,8 +22,13 @@ record Zones(World world, int spacing) {
     List<List<Position>> rings(int zone) {
         SplittableRandom random = new SplittableRandom(zone);
         int kind = random.nextInt(500);
-        double meters = kind == 0 ? between(3000, 20_000, random) : kind <= 25 ? between(300, 1500, random) : between(20, 200, random);
-        int vertices = (int) (kind == 0 ? between(500, 5000, random) : kind <= 25 ? between(30, 300, random) : between(4, 25, random));
+        double meters = kind == 0
+                ? between(3000, 20_000, random)
+                : kind <= 25 ? between(300, 1500, random) : between(20, 200, random);
+        int vertices = (int)
+                (kind == 0
+                        ? between(500, 5000, random)
+                        : kind <= 25 ? between(30, 300, random) : between(4, 25, random));
         Position middle = world.position((long) zone * spacing);
         List<Position> ring = new ArrayList<>();
         double step = Math.min(0.3, 2 / Math.sqrt(vertices) / 3);
@@ -39,7 +44,10 @@ record Zones(World world, int spacing) {
 
     /** Within 200 m of the middle of one of the first so many zones. */
     Position place(int zones, SplittableRandom random) {
-        return World.offset(world.position((long) random.nextInt(zones) * spacing), random.nextDouble(-140, 140), random.nextDouble(-140, 140));
+        return World.offset(
+                world.position((long) random.nextInt(zones) * spacing),
+                random.nextDouble(-140, 140),
+                random.nextDouble(-140, 140));
     }
 
     private static double between(double low, double high, SplittableRandom random) {

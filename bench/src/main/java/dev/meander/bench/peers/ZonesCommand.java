@@ -49,7 +49,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "zones",
-        description = "Start Meander and PostGIS, and compare their CPU and answers for the zones that contain a point.",
+        description =
+                "Start Meander and PostGIS, and compare their CPU and answers for the zones that contain a point.",
         sortOptions = false)
 public final class ZonesCommand implements Callable<Integer> {
     private static final int DEPTH = 32;
@@ -68,10 +69,16 @@ public final class ZonesCommand implements Callable<Integer> {
     @Option(names = "--zones", paramLabel = "N", description = "Default: 100000.")
     private int count = 100_000;
 
-    @Option(names = "--spacing", paramLabel = "N", description = "One zone for so many items of a city. Fewer make them overlap more. Default: 500.")
+    @Option(
+            names = "--spacing",
+            paramLabel = "N",
+            description = "One zone for so many items of a city. Fewer make them overlap more. Default: 500.")
     private int spacing = 500;
 
-    @Option(names = "--subdivide", paramLabel = "N", description = "The most vertices of a piece in PostGIS. Default: 32.")
+    @Option(
+            names = "--subdivide",
+            paramLabel = "N",
+            description = "The most vertices of a piece in PostGIS. Default: 32.")
     private int subdivide = 32;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Of each trial in each round. Default: 3.")
@@ -150,9 +157,12 @@ public final class ZonesCommand implements Callable<Integer> {
         List<Line> lines = IntStream.range(0, Trial.SINGLES)
                 .<Line>mapToObj(i -> places -> lookUp(clients.get(i % clients.size()), places))
                 .toList();
-        return new Store("meander", lines, () -> cluster.names().stream()
-                .map(name -> cluster.process(name).orElseThrow())
-                .toList());
+        return new Store(
+                "meander",
+                lines,
+                () -> cluster.names().stream()
+                        .map(name -> cluster.process(name).orElseThrow())
+                        .toList());
     }
 
     private static List<Set<String>> lookUp(MeanderClient client, List<Position> places) {
@@ -169,7 +179,8 @@ public final class ZonesCommand implements Callable<Integer> {
         long start = System.nanoTime();
         try (Connection connection = server.connect();
                 Statement sql = connection.createStatement()) {
-            sql.execute("CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm; CREATE TABLE zones (id text, g geometry)");
+            sql.execute(
+                    "CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm; CREATE TABLE zones (id text, g geometry)");
             try (Writer copy = Postgres.copyInto(connection, "zones")) {
                 for (int zone = 0; zone < count; zone++) {
                     copy.write("z" + zone + "\t" + all.get(zone).toWkt() + "\n");
@@ -231,7 +242,8 @@ public final class ZonesCommand implements Callable<Integer> {
                 List<Set<String>> theirs = stores.getLast().lines.getFirst().lookUp(places);
                 for (int i = 0; i < DEPTH; i++) {
                     for (String id : Sets.symmetricDifference(ours.get(i), theirs.get(i))) {
-                        distance.setString(1, all.get(Integer.parseInt(id.substring(1))).toWkt());
+                        distance.setString(
+                                1, all.get(Integer.parseInt(id.substring(1))).toWkt());
                         distance.setDouble(2, places.get(i).lon());
                         distance.setDouble(3, places.get(i).lat());
                         ResultSet row = distance.executeQuery();

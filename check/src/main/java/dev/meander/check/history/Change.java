@@ -40,7 +40,7 @@ public record Change(
             List<Where> where,
             double ttl,
             String key,
- @Nullable Polygon outline) {
+            @Nullable Polygon outline) {
         public static final Extras NONE = put(Map.of());
 
         public Extras {

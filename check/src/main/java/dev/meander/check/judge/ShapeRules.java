@@ -27,13 +27,17 @@ final class ShapeRules {
         }
         verdicts.count(SHAPES, "lookups answered", 1);
         verdicts.count(SHAPES, "  through HTTP", lookup.call().http());
-        verdicts.count(SHAPES, "  as a write's condition", lookup.values().isEmpty() && !lookup.items().isEmpty());
+        verdicts.count(
+                SHAPES,
+                "  as a write's condition",
+                lookup.values().isEmpty() && !lookup.items().isEmpty());
         Set<String> unexplained = new HashSet<>(lookup.items());
         if (unexplained.size() < lookup.items().size()) {
             wrong(lookup, "has a shape twice");
         }
         for (Life life : history.livesIn(List.of(lookup.layer()))) {
-            List<State> possible = life.during(lookup.call().start(), lookup.call().end());
+            List<State> possible =
+                    life.during(lookup.call().start(), lookup.call().end());
             int at = lookup.items().indexOf(life.item);
             boolean owed = !possible.isEmpty() && possible.stream().allMatch(state -> depth(state, lookup) > TOLERANCE);
             verdicts.exercised(SHAPES, "shapes that had to be found", owed ? 1 : 0);
@@ -57,7 +61,9 @@ final class ShapeRules {
         Polygon outline = state.write == null || state.content == null
                 ? null
                 : state.write.change().extras().outline();
-        return outline == null ? Double.NEGATIVE_INFINITY : outline.depth(lookup.place().vector());
+        return outline == null
+                ? Double.NEGATIVE_INFINITY
+                : outline.depth(lookup.place().vector());
     }
 
     private void wrong(Lookup lookup, String how) {

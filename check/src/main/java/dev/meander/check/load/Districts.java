@@ -1,11 +1,11 @@
 package dev.meander.check.load;
 
-import dev.meander.check.history.Event.Role;
-import java.util.SplittableRandom;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
+import dev.meander.check.history.Event.Role;
 import dev.meander.check.history.Place;
 import dev.meander.check.history.Polygon;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Shapes that keep changing their outlines, over a few ranges or over several towns, and lookups of them. */

@@ -1,11 +1,11 @@
 package dev.meander.check.load;
 
-import dev.meander.check.history.Place;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Event.Copy;
 import dev.meander.check.history.Event.Crossing;
 import dev.meander.check.history.Event.Given;
 import dev.meander.check.history.Event.Route;
+import dev.meander.check.history.Place;
 import dev.meander.check.history.Query;
 import dev.meander.check.history.Subscription;
 import dev.meander.check.history.WatchTerms;

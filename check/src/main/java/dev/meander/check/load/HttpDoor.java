@@ -136,7 +136,8 @@ final class HttpDoor implements Door {
 
     @Override
     public List<Copy> containing(String layer, Place place) {
-        List<String> parameters = List.of("layer=" + layer, "lat=" + place.lat(), "lon=" + place.lon(), "versions=true");
+        List<String> parameters =
+                List.of("layer=" + layer, "lat=" + place.lat(), "lon=" + place.lon(), "versions=true");
         return send("GET", target("/v1/containing", parameters), null)
                 .required("items")
                 .valueStream()

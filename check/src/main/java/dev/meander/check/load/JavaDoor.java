@@ -2,8 +2,6 @@ package dev.meander.check.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.meander.client.ErrorCode;
-import dev.meander.client.Geometries;
 import dev.meander.check.history.Cells;
 import dev.meander.check.history.Change;
 import dev.meander.check.history.Change.Extras;
@@ -21,9 +19,11 @@ import dev.meander.check.history.WatchTerms;
 import dev.meander.check.history.Where;
 import dev.meander.client.Answer;
 import dev.meander.client.ChangePage;
+import dev.meander.client.ErrorCode;
 import dev.meander.client.Explain;
 import dev.meander.client.Feed;
 import dev.meander.client.Fences;
+import dev.meander.client.Geometries;
 import dev.meander.client.Item;
 import dev.meander.client.ItemChange;
 import dev.meander.client.MeanderClient;

@@ -45,7 +45,9 @@ class DoctoredShapesTest {
     }
 
     private void put(Place centre, String value, int second) {
-        List<Place> outline = Polygon.random(centre, 1000, new SplittableRandom(second)).rings().getFirst();
+        List<Place> outline = Polygon.random(centre, 1000, new SplittableRandom(second))
+                .rings()
+                .getFirst();
         Change change = Change.of("zones/z", centre, value).with(Extras.shape(new Polygon(centre, List.of(outline))));
         story.events.add(new Event.Write(change, ok(second, second + 1), second + 1, null));
     }
