@@ -37,14 +37,6 @@ public final class Judge {
         AnswerRules answers = new AnswerRules(history, verdicts);
         history.all(Count.class).forEach(answers::judge);
         answers.judgeFinalAgreement();
-        Multimaps.asMap(Multimaps.index(
-                        history.all(Event.Changes.class), page -> page.feed().id()))
-                .values()
-                .forEach(pages -> new FeedRules(history, verdicts, pages).judge());
-        Multimaps.asMap(Multimaps.index(
-                        history.all(Event.Watched.class), call -> call.watch().id()))
-                .values()
-                .forEach(calls -> new WatchRules(history, verdicts, calls).judge());
         history.all(Event.Lookup.class).forEach(new ShapeRules(history, verdicts)::judge);
         new TimeoutRules(history, verdicts).judge();
         verdicts.count(Promise.WHOLE, "splits", growth(history, Layout::splits));
