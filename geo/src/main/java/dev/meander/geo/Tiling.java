@@ -155,48 +155,71 @@ public final class Tiling {
     }
 
     public boolean contains(Probe probe) {
-        int cell = firstEndingAfter(probe.leaf);
-        if (cell == cells.length || probe.leaf < start(cell)) {
-            return false;
+        int index = firstEndingAfter(probe.leaf);
+        return index < cells.length && probe.leaf >= start(index) && new Cell(this, index).contains(probe);
+    }
+
+    /** One cell, with all that a test in it reads. An index of cells extends it, and so saves a miss of the cache for each. */
+    public static class Cell {
+        private final long id;
+        private final int from;
+        private final int to;
+        private final boolean filled;
+        private final int[] words;
+        private final double[] vertices;
+
+        public Cell(Tiling tiling, int index) {
+            id = tiling.cells[index];
+            from = tiling.wordsAt(index);
+            to = tiling.ends[index];
+            words = tiling.words;
+            vertices = tiling.vertices;
+            filled = words[from] == FILLED;
         }
-        int at = wordsAt(cell);
-        if (words[at] == FILLED) {
-            return true;
+
+        /** Begins to fetch what a test reads, beside the same for other cells. Returns a number that the caller must seem to use. */
+        public final int prefetch() {
+            return filled ? 0 : words[from] + vertices.length;
         }
-        S2Point centre = new S2CellId(cells[cell]).toPoint();
-        S2EdgeUtil.EdgeCrosser way = new S2EdgeUtil.EdgeCrosser(centre, probe.point);
-        while (at < ends[cell]) {
-            boolean inside = (words[at] & 1) == 1;
-            for (int left = words[at++] >>> 1; left > 0; left--, at++) {
-                int first = words[at] >>> RUN_BITS;
-                S2Point last = vertex(first);
-                way.restartAt(last);
-                for (int i = first + 1; i <= first + (words[at] & RUN_MASK); i++) {
-                    S2Point next = vertex(i);
-                    if (isOnEdge(probe.point, last, next)) {
-                        return true;
-                    }
-                    inside ^= way.edgeOrVertexCrossing(next);
-                    last = next;
-                }
-            }
-            if (inside) {
+
+        /** For a position in this cell. */
+        public final boolean contains(Probe probe) {
+            if (filled) {
                 return true;
             }
+            S2EdgeUtil.EdgeCrosser way = new S2EdgeUtil.EdgeCrosser(new S2CellId(id).toPoint(), probe.point);
+            for (int at = from; at < to; ) {
+                boolean inside = (words[at] & 1) == 1;
+                for (int left = words[at++] >>> 1; left > 0; left--, at++) {
+                    int first = words[at] >>> RUN_BITS;
+                    way.restartAt(vertex(first));
+                    for (int i = first; i < first + (words[at] & RUN_MASK); i++) {
+                        if (isOnEdge(probe.point, i)) {
+                            return true;
+                        }
+                        inside ^= way.edgeOrVertexCrossing(vertex(i + 1));
+                    }
+                }
+                if (inside) {
+                    return true;
+                }
+            }
+            return false;
         }
-        return false;
-    }
 
-    private static boolean isOnEdge(S2Point point, S2Point start, S2Point end) {
-        // Nearly every point is far from the edge's plane, which this tells without a square root.
-        S2Point normal = S2Point.crossProd(S2Point.add(start, end), S2Point.sub(end, start));
-        return Geo.square(S2Point.sub(point, start).dotProd(normal))
-                        <= Geo.square(2 * Polygon.EDGE_RADIANS) * normal.norm2()
-                && new EdgeTree(start, end).isNear(point, Polygon.EDGE_RADIANS);
-    }
+        private boolean isOnEdge(S2Point point, int first) {
+            // Nearly every point is far from the edge's plane, which this tells without a square root.
+            S2Point start = vertex(first);
+            S2Point end = vertex(first + 1);
+            S2Point normal = S2Point.crossProd(S2Point.add(start, end), S2Point.sub(end, start));
+            return Geo.square(S2Point.sub(point, start).dotProd(normal))
+                            <= Geo.square(2 * Polygon.EDGE_RADIANS) * normal.norm2()
+                    && new EdgeTree(vertex(first), vertex(first + 1)).isNear(point, Polygon.EDGE_RADIANS);
+        }
 
-    private S2Point vertex(int index) {
-        return new S2Point(vertices[3 * index], vertices[3 * index + 1], vertices[3 * index + 2]);
+        private S2Point vertex(int index) {
+            return new S2Point(vertices[3 * index], vertices[3 * index + 1], vertices[3 * index + 2]);
+        }
     }
 
     private int wordsAt(int cell) {

@@ -1,5 +1,8 @@
 package dev.meander.server.shape;
 
+import java.util.function.Predicate;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
@@ -18,9 +21,37 @@ public final class Piece {
     private static final int OBJECT_BYTES = 400;
 
     /** Its entry in the table of cells. */
-    private static final int CELL_BYTES = 96;
+    private static final int CELL_BYTES = 144;
+
+    /** Pieces share the names of their layers, which are then in the cache. */
+    private static final Interner<String> LAYERS = Interners.newWeakInterner();
+
+    /** One of its cells. It repeats what a lookup asks of the piece before it tests the edges. */
+    static final class Tile extends Tiling.Cell {
+        private final Piece piece;
+        private final String layer;
+        private final long from;
+        private final long to;
+
+        Tile(Piece piece, Tiling tiling, int index) {
+            super(tiling, index);
+            this.piece = piece;
+            this.layer = piece.layer;
+            this.from = piece.from;
+            this.to = piece.to;
+        }
+
+        Piece piece() {
+            return piece;
+        }
+
+        boolean mayHold(long leaf, Predicate<String> layers) {
+            return from <= leaf && leaf < to && layers.test(layer);
+        }
+    }
 
     final ItemName name;
+    final String layer;
     final long version;
     final long from;
     final long to;
@@ -33,6 +64,7 @@ public final class Piece {
 
     Piece(ItemName name, long version, long from, long to, byte[] row, @Nullable Tiling tiling, long mark) {
         this.name = name;
+        this.layer = LAYERS.intern(ItemName.layerOf(name.toWire()));
         this.version = version;
         this.from = from;
         this.to = to;

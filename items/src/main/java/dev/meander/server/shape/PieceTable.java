@@ -2,6 +2,8 @@ package dev.meander.server.shape;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.meander.index.Prefetch;
+import java.util.HashSet;
 import dev.meander.geo.Tiling;
 import dev.meander.protocol.ItemName;
 import java.util.ArrayList;
@@ -18,9 +20,13 @@ public final class PieceTable {
     private static final int LEVELS = 31;
 
     private final Map<ItemName, List<Piece>> byName = new HashMap<>();
-    private final Map<Long, List<Piece>> byCell = new HashMap<>();
+    private final CellTable byCell = new CellTable();
     private final Set<Piece> tombstones = new LinkedHashSet<>();
-    private final int[] cellsByLevel = new int[LEVELS];
+    private final int[] tilesByLevel = new int[LEVELS];
+
+    /** A bit for each level that has any. */
+    private int levels;
+
     private long memoryBytes;
 
     /** Takes a stored row for which {@link Piece#isPiece} holds. */
@@ -44,31 +50,34 @@ public final class PieceTable {
             return;
         }
         for (int i = 0; i < piece.tiling.size(); i++) {
-            byCell.computeIfAbsent(piece.tiling.cell(i), _ -> new ArrayList<>(1))
-                    .add(piece);
-            cellsByLevel[Tiling.levelOf(piece.tiling.cell(i))]++;
+            byCell.add(piece.tiling.cell(i), new Piece.Tile(piece, piece.tiling, i));
+            count(piece.tiling.cell(i), 1);
         }
     }
 
-    void remove(Piece piece) {
-        remove(byName, piece.name, piece);
-        memoryBytes -= piece.memoryBytes();
-        if (piece.tiling == null) {
+    /** Together, since thousands may share a cell. */
+    void removeAll(List<Piece> pieces) {
+        Set<Long> cells = new HashSet<>();
+        for (Piece piece : pieces) {
+            List<Piece> ofName = requireNonNull(byName.get(piece.name));
+            ofName.remove(piece);
+            if (ofName.isEmpty()) {
+                byName.remove(piece.name);
+            }
             tombstones.remove(piece);
-            return;
+            memoryBytes -= piece.memoryBytes();
+            for (int i = 0; piece.tiling != null && i < piece.tiling.size(); i++) {
+                cells.add(piece.tiling.cell(i));
+            }
         }
-        for (int i = 0; i < piece.tiling.size(); i++) {
-            remove(byCell, piece.tiling.cell(i), piece);
-            cellsByLevel[Tiling.levelOf(piece.tiling.cell(i))]--;
-        }
+        Set<Piece> gone = new HashSet<>(pieces);
+        cells.forEach(cell -> count(cell, -byCell.remove(cell, gone)));
     }
 
-    private static <K> void remove(Map<K, List<Piece>> map, K key, Piece piece) {
-        List<Piece> pieces = requireNonNull(map.get(key));
-        pieces.remove(piece);
-        if (pieces.isEmpty()) {
-            map.remove(key);
-        }
+    private void count(long cell, int tiles) {
+        int level = Tiling.levelOf(cell);
+        tilesByLevel[level] += tiles;
+        levels = tilesByLevel[level] == 0 ? levels & ~(1 << level) : levels | 1 << level;
     }
 
     /** A copy. */
@@ -85,21 +94,32 @@ public final class PieceTable {
         return byName.values().stream().flatMap(List::stream).filter(test).toList();
     }
 
-    /** One piece of each wanted shape that contains the position. */
-    List<Piece> containing(Tiling.Probe probe, Predicate<Piece> wanted) {
-        List<Piece> found = new ArrayList<>();
-        for (int level = 0; level < LEVELS; level++) {
-            List<Piece> pieces = cellsByLevel[level] == 0 ? null : byCell.get(probe.cell(level));
-            for (int i = 0; pieces != null && i < pieces.size(); i++) {
-                Piece piece = pieces.get(i);
-                if (piece.from <= probe.leaf
-                        && probe.leaf < piece.to
-                        && wanted.test(piece)
-                        && requireNonNull(piece.tiling).contains(probe)) {
-                    found.add(piece);
+    /** The piece of each shape of these layers that contains the position. */
+    List<Piece> containing(Tiling.Probe probe, Predicate<String> layers) {
+        // In passes, so that the misses of each overlap.
+        Piece.Tile[][] cells = new Piece.Tile[Integer.bitCount(levels)][];
+        int count = 0;
+        for (int left = levels; left != 0; left &= left - 1) {
+            cells[count++] = byCell.get(probe.cell(Integer.numberOfTrailingZeros(left)));
+        }
+        List<Piece.Tile> near = new ArrayList<>();
+        int fetched = 0;
+        for (Piece.Tile[] tiles : cells) {
+            for (Piece.Tile tile : tiles) {
+                if (tile.mayHold(probe.leaf, layers)) {
+                    near.add(tile);
+                    fetched += tile.prefetch();
                 }
             }
         }
+        List<Piece> found = new ArrayList<>();
+        for (int i = 0; i < near.size(); i++) {
+            if (near.get(i).contains(probe)) {
+                found.add(near.get(i).piece());
+                fetched += found.getLast().row.length;
+            }
+        }
+        Prefetch.keep(fetched);
         return found;
     }
 }

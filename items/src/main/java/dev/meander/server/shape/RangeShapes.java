@@ -123,7 +123,7 @@ public final class RangeShapes {
             boolean gives = other.isTombstone() == whole.isTombstone()
                     || (whole.isTombstone() && other.version < whole.version);
             if (gives && other.from < end && whole.from < other.to) {
-                remove(other, changes);
+                removeAll(List.of(other), changes);
                 addClipped(other, other.from, whole.from, changes);
                 addClipped(other, end, other.to, changes);
             }
@@ -145,20 +145,19 @@ public final class RangeShapes {
         }
         List<Piece> found = table.containing(
                 new Tiling.Probe(look.getLat(), look.getLon()),
-                piece -> look.getInsideList().contains(piece.name.layer())
-                        || look.getOutsideList().contains(piece.name.layer()));
+                layer -> look.getInsideList().contains(layer) || look.getOutsideList().contains(layer));
         List<Piece> inTheWay = found.stream()
-                .filter(piece -> look.getOutsideList().contains(piece.name.layer()))
+                .filter(piece -> look.getOutsideList().contains(piece.layer))
                 .sorted((one, other) -> one.name.compareTo(other.name))
                 .limit(MAX_ZONES)
                 .toList();
         inTheWay.forEach(piece -> reply.addZones(piece.name.id()));
         if (!inTheWay.isEmpty()) {
-            return reply.setUnmetLayer(inTheWay.getFirst().name.layer()).build();
+            return reply.setUnmetLayer(inTheWay.getFirst().layer).build();
         }
         look.getInsideList().stream()
                 .filter(layer ->
-                        found.stream().noneMatch(piece -> piece.name.layer().equals(layer)))
+                        found.stream().noneMatch(piece -> piece.layer.equals(layer)))
                 .findFirst()
                 .ifPresent(reply::setUnmetLayer);
         return reply.build();
@@ -175,17 +174,14 @@ public final class RangeShapes {
 
     /** The answer to a lookup, as {@link RowGroup}s. It leaves out the hidden layer, which is being restored. */
     public ByteString containing(QueryRequest request, Tiling.Probe probe, String hiddenLayer) {
-        Collection<String> named =
-                request.getLayersCount() > 8 ? Set.copyOf(request.getLayersList()) : request.getLayersList();
+        Set<String> named = request.getLayersCount() == 1 ? Set.of(request.getLayers(0)) : Set.copyOf(request.getLayersList());
         Filter where = Filter.of(request.getWhere());
-        Predicate<Piece> wanted = piece ->
-                (named.isEmpty() ? !piece.name.layer().equals(hiddenLayer) : named.contains(piece.name.layer()))
-                        && (where.isEmpty()
-                                || where.matches(piece.row, Rows.attributesAt(piece.row), piece.row.length));
         Map<String, List<byte[]>> rows = new TreeMap<>();
-        for (Piece piece : table.containing(probe, wanted)) {
-            rows.computeIfAbsent(piece.name.layer(), _ -> new ArrayList<>())
-                    .add(request.getWithoutValues() ? Outlines.withoutValue(piece.row) : piece.row);
+        for (Piece piece : table.containing(probe, layer -> named.isEmpty() ? !layer.equals(hiddenLayer) : named.contains(layer))) {
+            if (where.isEmpty() || where.matches(piece.row, Rows.attributesAt(piece.row), piece.row.length)) {
+                rows.computeIfAbsent(piece.layer, _ -> new ArrayList<>())
+                        .add(request.getWithoutValues() ? Outlines.withoutValue(piece.row) : piece.row);
+            }
         }
         List<ByteString> groups = new ArrayList<>(rows.size());
         rows.forEach((layer, own) -> groups.add(UnsafeByteOperations.unsafeWrap(RowGroup.of(layer, own))));
@@ -208,7 +204,7 @@ public final class RangeShapes {
     /** A drop has deleted the layer up to this version, and raises the range's own floor to it. */
     public void erase(String layer, long cut, boolean leavesItems, Changes changes) {
         removeAll(
-                table.select(piece -> piece.version <= cut && piece.name.layer().equals(layer)), changes);
+                table.select(piece -> piece.version <= cut && piece.layer.equals(layer)), changes);
         if (!leavesItems) {
             layers.remove(layer);
         }
@@ -220,8 +216,9 @@ public final class RangeShapes {
     public void splitOff(Key key, RangeShapes higher, Changes changes) {
         long leaf = Piece.leafFrom(key);
         higher.piecesEnd = 0;
-        for (Piece piece : piecesEnd > leaf ? table.select(each -> each.to > leaf) : List.<Piece>of()) {
-            table.remove(piece);
+        List<Piece> leaving = piecesEnd > leaf ? table.select(piece -> piece.to > leaf) : List.of();
+        table.removeAll(leaving);
+        for (Piece piece : leaving) {
             if (piece.from >= leaf) {
                 higher.hold(piece);
             } else {
@@ -257,13 +254,9 @@ public final class RangeShapes {
         piecesEnd = Math.max(piecesEnd, piece.to);
     }
 
-    private void remove(Piece piece, Changes changes) {
-        table.remove(piece);
-        piece.delete(changes);
-    }
-
     private void removeAll(List<Piece> pieces, Changes changes) {
-        pieces.forEach(piece -> remove(piece, changes));
+        table.removeAll(pieces);
+        pieces.forEach(piece -> piece.delete(changes));
         piecesEnd = table.isEmpty() ? 0 : piecesEnd;
     }
 }
