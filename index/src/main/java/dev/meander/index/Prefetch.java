@@ -5,7 +5,7 @@ package dev.meander.index;
  * one of many under way about 10, so searches read what they will need in tight loops first. Java has no prefetch
  * instruction: these are plain reads, whose sum must go to {@link #keep} or the compiler drops them.
  */
-final class Prefetch {
+public final class Prefetch {
     private static final int LINE_BYTES = 64;
 
     private Prefetch() {}
@@ -108,7 +108,7 @@ final class Prefetch {
         keep(sum);
     }
 
-    static void keep(int sum) {
+    public static void keep(int sum) {
         // Any harmless effect will do. A write to a shared field would make threads contend.
         if (sum == 0x5EED_1E55) {
             Thread.onSpinWait();
