@@ -1,8 +1,7 @@
 package dev.meander.server.shape;
 
-import java.util.function.Predicate;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Key;
@@ -11,6 +10,7 @@ import dev.meander.protocol.ItemName;
 import dev.meander.storage.Changes;
 import dev.meander.wire.ShapePiece;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ShapePiece} in memory. Immutable. It is stored at its first leaf, under a name that no item can have. */

@@ -2,13 +2,13 @@ package dev.meander.server.shape;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.meander.index.Prefetch;
-import java.util.HashSet;
 import dev.meander.geo.Tiling;
+import dev.meander.index.Prefetch;
 import dev.meander.protocol.ItemName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

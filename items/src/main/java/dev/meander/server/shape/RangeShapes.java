@@ -20,13 +20,11 @@ import dev.meander.wire.ShapeReply;
 import dev.meander.wire.ShapeStep;
 import dev.meander.wire.ShapesMeta;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /**
  * What a ground range replicates of shapes. Its pieces are in memory whenever the range's notes are. Two live pieces of one name never
@@ -145,7 +143,8 @@ public final class RangeShapes {
         }
         List<Piece> found = table.containing(
                 new Tiling.Probe(look.getLat(), look.getLon()),
-                layer -> look.getInsideList().contains(layer) || look.getOutsideList().contains(layer));
+                layer -> look.getInsideList().contains(layer)
+                        || look.getOutsideList().contains(layer));
         List<Piece> inTheWay = found.stream()
                 .filter(piece -> look.getOutsideList().contains(piece.layer))
                 .sorted((one, other) -> one.name.compareTo(other.name))
@@ -156,8 +155,7 @@ public final class RangeShapes {
             return reply.setUnmetLayer(inTheWay.getFirst().layer).build();
         }
         look.getInsideList().stream()
-                .filter(layer ->
-                        found.stream().noneMatch(piece -> piece.layer.equals(layer)))
+                .filter(layer -> found.stream().noneMatch(piece -> piece.layer.equals(layer)))
                 .findFirst()
                 .ifPresent(reply::setUnmetLayer);
         return reply.build();
@@ -174,10 +172,12 @@ public final class RangeShapes {
 
     /** The answer to a lookup, as {@link RowGroup}s. It leaves out the hidden layer, which is being restored. */
     public ByteString containing(QueryRequest request, Tiling.Probe probe, String hiddenLayer) {
-        Set<String> named = request.getLayersCount() == 1 ? Set.of(request.getLayers(0)) : Set.copyOf(request.getLayersList());
+        Set<String> named =
+                request.getLayersCount() == 1 ? Set.of(request.getLayers(0)) : Set.copyOf(request.getLayersList());
         Filter where = Filter.of(request.getWhere());
         Map<String, List<byte[]>> rows = new TreeMap<>();
-        for (Piece piece : table.containing(probe, layer -> named.isEmpty() ? !layer.equals(hiddenLayer) : named.contains(layer))) {
+        for (Piece piece : table.containing(
+                probe, layer -> named.isEmpty() ? !layer.equals(hiddenLayer) : named.contains(layer))) {
             if (where.isEmpty() || where.matches(piece.row, Rows.attributesAt(piece.row), piece.row.length)) {
                 rows.computeIfAbsent(piece.layer, _ -> new ArrayList<>())
                         .add(request.getWithoutValues() ? Outlines.withoutValue(piece.row) : piece.row);
@@ -203,8 +203,7 @@ public final class RangeShapes {
 
     /** A drop has deleted the layer up to this version, and raises the range's own floor to it. */
     public void erase(String layer, long cut, boolean leavesItems, Changes changes) {
-        removeAll(
-                table.select(piece -> piece.version <= cut && piece.layer.equals(layer)), changes);
+        removeAll(table.select(piece -> piece.version <= cut && piece.layer.equals(layer)), changes);
         if (!leavesItems) {
             layers.remove(layer);
         }
