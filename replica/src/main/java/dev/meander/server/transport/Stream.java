@@ -22,7 +22,7 @@ public final class Stream {
     }
 
     /** One end's memory of a record. */
-    public abstract static class Record {
+    public abstract static class Numbered {
         private long number;
         private long period;
 
@@ -39,9 +39,9 @@ public final class Stream {
         private static final int MIN_SLOTS = 8;
         private static final int MAX_SLOTS = 1 << 16;
 
-        private @Nullable Record[] slots = new Record[MIN_SLOTS];
+        private @Nullable Numbered[] slots = new Numbered[MIN_SLOTS];
 
-        void put(Record record) {
+        void put(Numbered record) {
             while (slots[slot(record.number)] != null && get(record.number) == null && slots.length < MAX_SLOTS) {
                 rebuild(2 * slots.length, 0);
             }
@@ -49,23 +49,23 @@ public final class Stream {
         }
 
         @Nullable
-        Record get(long number) {
-            Record record = slots[slot(number)];
+        Numbered get(long number) {
+            Numbered record = slots[slot(number)];
             return record != null && record.number == number ? record : null;
         }
 
         void forgetBefore(long period) {
             int kept = 0;
-            for (Record record : slots) {
+            for (Numbered record : slots) {
                 kept += record != null && record.period >= period ? 1 : 0;
             }
             rebuild(Math.clamp(4L * Integer.highestOneBit(kept), MIN_SLOTS, slots.length), period);
         }
 
         private void rebuild(int size, long firstPeriod) {
-            @Nullable Record[] old = slots;
-            slots = new Record[size];
-            for (Record record : old) {
+            @Nullable Numbered[] old = slots;
+            slots = new Numbered[size];
+            for (Numbered record : old) {
                 if (record != null && record.period >= firstPeriod) {
                     slots[slot(record.number)] = record;
                 }
@@ -124,18 +124,18 @@ public final class Stream {
     }
 
     /** Gives the record its number. {@code logged} is the append's one entry as the log has it. */
-    public void send(Record record, Message append, ByteString logged, Urgency urgency) {
+    public void send(Numbered record, Message append, ByteString logged, Urgency urgency) {
         put(record, nextNumber++, sent);
         Frames.writeRecord(ground, record.number, append, logged, frame);
         due.accept(urgency);
     }
 
     /** Remembers a record of the peer's, which it may yet offer. */
-    public void keep(Record record, long number) {
+    public void keep(Numbered record, long number) {
         put(record, number, received);
     }
 
-    private void put(Record record, long number, Ring ring) {
+    private void put(Numbered record, long number, Ring ring) {
         record.number = number;
         record.period = period;
         ring.put(record);
@@ -151,7 +151,7 @@ public final class Stream {
     public void take(Count count, long firstNumber, int records) {
         Ring ring = count == Count.OFFERED ? received : sent;
         for (int i = 0; i < records; i++) {
-            Record record = ring.get(firstNumber + i);
+            Numbered record = ring.get(firstNumber + i);
             if (record != null) {
                 record.counted(count);
             }

@@ -60,7 +60,7 @@ class StreamCountsTest implements Frames.Reader {
     private void keep(long from, long to) {
         LongStream.range(from, to)
                 .forEach(number -> stream.keep(
-                        new Stream.Record() {
+                        new Stream.Numbered() {
                             @Override
                             protected void counted(Stream.Count count) {
                                 counted.add(number);

@@ -113,7 +113,7 @@ public final class FollowingStream {
     }
 
     /** A record, whether it was taken or left to Raft. */
-    private final class Received extends Stream.Record implements Runnable {
+    private final class Received extends Stream.Numbered implements Runnable {
         final Stream stream;
         final long received;
         final long term;

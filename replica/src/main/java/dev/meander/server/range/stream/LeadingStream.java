@@ -161,7 +161,7 @@ public final class LeadingStream {
     }
 
     /** An entry's record on the stream to one follower. */
-    private final class Sent extends Stream.Record {
+    private final class Sent extends Stream.Numbered {
         private final Stream stream;
         private final long follower;
         private final long third;
