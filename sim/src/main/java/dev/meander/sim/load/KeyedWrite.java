@@ -91,9 +91,11 @@ final class KeyedWrite {
         if (error.code() == ErrorCode.INVALID) {
             throw new Violation("wrong error", write + " is called another request: " + error.getMessage());
         }
-        world.count("write.overtaken", String.valueOf(error.getMessage()).contains("waited in the gateway") ? 1 : 0);
+        // The fence refuses without any fault, and asks for a repeat. That must succeed once the other writers have stopped.
+        boolean overtaken = String.valueOf(error.getMessage()).contains("waited in the gateway");
+        world.count("write.overtaken", overtaken ? 1 : 0);
         unknown = error.code() == ErrorCode.OUTCOME_UNKNOWN ? outcome : unknown;
-        if (first == null && tries < MAX_TRIES && !stopped.getAsBoolean()) {
+        if (first == null && (overtaken || (tries < MAX_TRIES && !stopped.getAsBoolean()))) {
             send();
         } else if (first == null && running == 0) {
             ended.accept(client, unknown == null ? outcome : unknown);
