@@ -91,7 +91,8 @@ final class KeyedWrite {
         if (error.code() == ErrorCode.INVALID) {
             throw new Violation("wrong error", write + " is called another request: " + error.getMessage());
         }
-        // The fence refuses without any fault, and asks for a repeat. That must succeed once the other writers have stopped.
+        // The fence refuses without any fault, and asks for a repeat. That must succeed once the other writers have
+        // stopped.
         boolean overtaken = String.valueOf(error.getMessage()).contains("waited in the gateway");
         world.count("write.overtaken", overtaken ? 1 : 0);
         unknown = error.code() == ErrorCode.OUTCOME_UNKNOWN ? outcome : unknown;
