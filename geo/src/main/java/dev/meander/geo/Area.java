@@ -1,5 +1,7 @@
 package dev.meander.geo;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import java.util.List;
 
 /** A piece of the globe to search. Its edge is inside. */
@@ -12,8 +14,12 @@ public sealed interface Area permits Vicinity, Box, Polygon {
      */
     List<Span> covering();
 
-    /** Such spans that may hold more ground, and take less time to find. Both ends need not agree on these. */
-    default List<Span> roughCovering() {
+    /**
+     * Spans that hold all of the area and meet no range that the {@link #covering} does not, though they may hold more ground.
+     *
+     * @param rangeOf the span of the range that owns a key, or null if that is not known
+     */
+    default List<Span> quickCovering(Function<Key, @Nullable Span> rangeOf) {
         return covering();
     }
 

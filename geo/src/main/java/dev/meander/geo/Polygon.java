@@ -1,5 +1,6 @@
 package dev.meander.geo;
 
+import java.util.function.Function;
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
@@ -59,9 +60,6 @@ public final class Polygon implements Area {
 
     /** More cut a box into so many pieces that few positions share one. */
     private static final int MOST_BORDERS = 8;
-
-    /** The circle around a larger polygon may meet many ranges that it does not. */
-    private static final double ROUGH_METERS = 2000;
 
     /** How a piece of ground lies to the polygon. */
     public enum Relation {
@@ -308,11 +306,12 @@ public final class Polygon implements Area {
         return spans;
     }
 
-    /** Following the outline takes several times as long as searching a small polygon does. */
+    /** Following the outline takes longer than a small search does, and is needless if the circle around it lies in one range. */
     @Override
-    public List<Span> roughCovering() {
-        Circle around = boundingCircle();
-        return around.radiusMeters() <= ROUGH_METERS ? around.covering() : covering();
+    public List<Span> quickCovering(Function<Key, @Nullable Span> rangeOf) {
+        List<Span> rough = boundingCircle().covering();
+        Span range = rangeOf.apply(rough.get(0).start());
+        return range != null && !range.end().isBefore(rough.get(rough.size() - 1).end()) ? rough : covering();
     }
 
     @Override

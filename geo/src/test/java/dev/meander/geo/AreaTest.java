@@ -161,7 +161,7 @@ class AreaTest {
     }
 
     @Test
-    void aPolygonsRoughCoveringHoldsItsCornersAndItsMiddleAnywhere() {
+    void aPolygonsQuickCoveringHoldsItsCornersAndItsMiddleAnywhere() {
         for (int i = 0; i < 2000; i++) {
             Position middle = places.any();
             S2Point axis = Geo.point(middle.lat(), middle.lon());
@@ -172,7 +172,7 @@ class AreaTest {
                 ring.add(new Position(at.latDegrees(), at.lngDegrees()));
             }
             Polygon polygon = new Polygon(List.of(List.of(ring)));
-            SpanSet covering = new SpanSet(polygon.roughCovering());
+            SpanSet covering = new SpanSet(polygon.quickCovering(key -> Span.GROUND));
             ring.add(middle);
             for (Position at : ring) {
                 assertTrue(!polygon.contains(at.lat(), at.lon()) || covering.contains(places.key(at)), at::toString);

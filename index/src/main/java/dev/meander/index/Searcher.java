@@ -1,5 +1,6 @@
 package dev.meander.index;
 
+import java.util.List;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Area;
 import dev.meander.geo.Span;
@@ -48,7 +49,7 @@ public final class Searcher {
         Search search = Search.of(request, area);
         Found found = request.hasGridZoom()
                 ? count(search, request.getGridZoom(), ground, reply)
-                : find(search, ground, true);
+                : find(search, ground, search.limit() == 0 ? area.covering() : List.of(), true);
         if (found.gaveUp) {
             reply.setGaveUpAtM(found.radiusMeters);
             return found.radiusMeters;
@@ -71,20 +72,20 @@ public final class Searcher {
     }
 
     /**
-     * Chooses the rows of an answer that is of use only if it is whole, and copies none yet.
+     * Chooses the rows, and copies none yet.
      *
+     * @param covering holds all of the area. A search with a limit needs none.
      * @throws IllegalArgumentException if the limit is above {@link #MAX_LIMIT}, or comes without a centre
      */
-    public Found find(Search search, Ground ground) {
-        return find(search, ground, false);
+    public Found find(Search search, Ground ground, List<Span> covering) {
+        return find(search, ground, covering, false);
     }
 
-    private Found find(Search search, Ground ground, boolean mayBePart) {
+    private Found find(Search search, Ground ground, List<Span> covering, boolean measuresLast) {
         Found found = begin(search);
         if (search.limit() == 0) {
             AreaSearch page = new AreaSearch(search, kernels, found.hits, found.answered);
-            Area area = search.area();
-            found.pageFull = !page.run(new Survey(ground), mayBePart ? area.covering() : area.roughCovering());
+            found.pageFull = !page.run(new Survey(ground), covering);
             found.mayRepeat = page.mayRepeat();
             if (found.hits.bytes() > search.pageBytes()) {
                 SharedKey.cut(search, found);
@@ -92,7 +93,7 @@ public final class Searcher {
         } else {
             NearestSearch nearest =
                     new NearestSearch(search, vicinity(search), kernels, candidates, found.hits, found.answered);
-            found.radiusMeters = nearest.run(new Survey(ground), mayBePart);
+            found.radiusMeters = nearest.run(new Survey(ground), measuresLast);
             found.gaveUp = nearest.gaveUp();
             if (found.hits.bytes() > MAX_NEAREST_BYTES) {
                 found.hits.makeBare();

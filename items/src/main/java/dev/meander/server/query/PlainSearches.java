@@ -1,5 +1,7 @@
 package dev.meander.server.query;
 
+import org.jspecify.annotations.Nullable;
+import dev.meander.geo.Key;
 import static dev.meander.server.base.Counters.Event.QUERIES;
 
 import com.google.protobuf.ByteString;
@@ -79,14 +81,16 @@ public final class PlainSearches {
     }
 
     private int search(QueryRequest request, Link link, FlatReply.Header header, long arrivedNanos, long nowNanos) {
-        Area area = QueryRules.preparedArea(request, Area::roughCovering);
+        Area area = QueryRules.checkedArea(request);
+        // Made under the locks, it could keep the loop waiting.
+        List<Span> covering = request.getLimit() == 0 ? area.quickCovering(this::spanOwning) : List.of();
         CausalClock clock = services.calls().causalClock();
         ByteBuffer frame;
         int rowBytes;
         long copiedNanos;
         try (HeldRanges ranges = new HeldRanges(services.layout(), clock, arrivedNanos, false, nowNanos, 0)) {
             LeasedGround ground = new LeasedGround(replicas, request, area, false, ranges);
-            Found found = searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground);
+            Found found = searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground, covering);
             long searchedNanos = services.loop().nanos();
             if (found.pageFull()
                     || found.gaveUp()
@@ -112,6 +116,11 @@ public final class PlainSearches {
                 .stages
                 .record(ServerStage.READ_ENCODE, services.loop().nanos() - copiedNanos);
         return rowBytes;
+    }
+
+    private @Nullable Span spanOwning(Key key) {
+        Replica owner = replicas.owning(key);
+        return owner == null ? null : owner.span();
     }
 
     /** The general path takes them out. */

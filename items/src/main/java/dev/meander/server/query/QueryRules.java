@@ -14,7 +14,6 @@ import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RequestLimits;
 import dev.meander.wire.Place;
 import dev.meander.wire.QueryRequest;
-import java.util.function.Consumer;
 
 /** What a query must look like. */
 final class QueryRules {
@@ -22,14 +21,10 @@ final class QueryRules {
 
     /** As {@link #checkedArea}, and ready to be searched under the locks. */
     static Area preparedArea(QueryRequest request) {
-        return preparedArea(request, Area::covering);
-    }
-
-    static Area preparedArea(QueryRequest request, Consumer<Area> cover) {
         Area area = checkedArea(request);
         if (request.hasPolygon() && request.getLimit() == 0) {
             // The area remembers it. Made under the locks, it could keep the loop waiting.
-            cover.accept(area);
+            var _ = area.covering();
         }
         return area;
     }

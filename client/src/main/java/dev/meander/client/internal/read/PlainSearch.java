@@ -102,7 +102,11 @@ final class PlainSearch implements Calls.FlatReplies {
             peer = cluster.replicas.best(
                     route, NearestQuery.around(cluster, route, search.centre), any -> true, List.of());
         } else {
-            Division division = new OpenGround(area).divide(area.roughCovering(), cluster.map, any -> true, MAX_RANGES);
+            List<Span> covering = area.quickCovering(key -> {
+                Route owner = cluster.map.route(key);
+                return owner == null ? null : owner.span();
+            });
+            Division division = new OpenGround(area).divide(covering, cluster.map, any -> true, MAX_RANGES);
             pieces = division.pieces();
             peer = division.whole() ? soleServer(cluster.replicas.plan(pieces, any -> true, List.of())) : null;
             // A shape's centre may be outside it.
