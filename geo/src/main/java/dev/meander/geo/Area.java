@@ -1,8 +1,8 @@
 package dev.meander.geo;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A piece of the globe to search. Its edge is inside. */
 public sealed interface Area permits Vicinity, Box, Polygon {

@@ -1,6 +1,5 @@
 package dev.meander.geo;
 
-import java.util.function.Function;
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
@@ -24,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -311,7 +311,10 @@ public final class Polygon implements Area {
     public List<Span> quickCovering(Function<Key, @Nullable Span> rangeOf) {
         List<Span> rough = boundingCircle().covering();
         Span range = rangeOf.apply(rough.get(0).start());
-        return range != null && !range.end().isBefore(rough.get(rough.size() - 1).end()) ? rough : covering();
+        return range != null
+                        && !range.end().isBefore(rough.get(rough.size() - 1).end())
+                ? rough
+                : covering();
     }
 
     @Override

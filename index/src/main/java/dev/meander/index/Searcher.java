@@ -1,6 +1,5 @@
 package dev.meander.index;
 
-import java.util.List;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.meander.geo.Area;
 import dev.meander.geo.Span;
@@ -9,6 +8,7 @@ import dev.meander.protocol.Wire;
 import dev.meander.wire.QueryReply;
 import dev.meander.wire.QueryRequest;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Answers queries from the indexes of one server. It reuses its buffers, so it serves one thread. */
 public final class Searcher {

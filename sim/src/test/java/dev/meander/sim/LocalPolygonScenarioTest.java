@@ -30,7 +30,8 @@ class LocalPolygonScenarioTest {
         Polygon polygon = new Polygon(List.of(SLIVER));
         Key inside = polygon.covering().getFirst().start();
         Key beyond = polygon.covering().getLast().end();
-        assertThat(beyond).isLessThan(polygon.quickCovering(_ -> Span.GROUND).getLast().end());
+        assertThat(beyond)
+                .isLessThan(polygon.quickCovering(_ -> Span.GROUND).getLast().end());
         Stage stage = new Stage(seed, 6, Map.of("merge.after-ms", "600000"));
         List<Machine> machines = stage.cluster.machines;
         stage.put(bike(0), new Point(48.8501, 2.355));

@@ -1,11 +1,10 @@
 package dev.meander.server.query;
 
-import org.jspecify.annotations.Nullable;
-import dev.meander.geo.Key;
 import static dev.meander.server.base.Counters.Event.QUERIES;
 
 import com.google.protobuf.ByteString;
 import dev.meander.geo.Area;
+import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.index.Found;
 import dev.meander.index.Search;
@@ -27,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +90,8 @@ public final class PlainSearches {
         long copiedNanos;
         try (HeldRanges ranges = new HeldRanges(services.layout(), clock, arrivedNanos, false, nowNanos, 0)) {
             LeasedGround ground = new LeasedGround(replicas, request, area, false, ranges);
-            Found found = searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground, covering);
+            Found found =
+                    searcher.find(Search.of(QueryRules.affordable(request, queue, nowNanos), area), ground, covering);
             long searchedNanos = services.loop().nanos();
             if (found.pageFull()
                     || found.gaveUp()
