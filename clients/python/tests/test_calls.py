@@ -42,6 +42,19 @@ def test_a_failed_condition_brings_the_item(client: Client, layer: str) -> None:
         client.patch(layer, "b", value="x")
 
 
+def test_a_shape_is_stored_looked_up_and_required(client: Client, layer: str) -> None:
+    square = shapely.box(20, 10, 21, 11)
+    client.put(layer, "z", geometry=square)
+    assert [(item.id, item.geometry) for item in client.containing(10.1, 20.1, layer=layer)] == [("z", None)]
+    assert client.containing(10.1, 20.1, layer=layer, geometry=True).to_geopandas().geometry[0] == square
+    client.batch([Write.put(layer, "a", lat=10.1, lon=20.1, inside=layer)])
+    with pytest.raises(Conflict) as conflict:
+        client.patch(layer, "a", lat=10.2, lon=20.2, outside=layer)
+    assert conflict.value.zones == ["z"]
+    client.patch(layer, "z", geometry=None)
+    assert client.containing(10.1, 20.1, layer=layer) == []
+
+
 def test_mistakes_are_errors_and_change_nothing(client: Client, gateway: Gateway, layer: str) -> None:
     client.put(layer, "a", lat=10, lon=20, fields={"battery": 5})
     with pytest.raises(ValueError, match="JSON"):

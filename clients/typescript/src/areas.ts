@@ -15,7 +15,7 @@ export interface Box {
   east: number;
 }
 
-type Outline = Polygon | MultiPolygon;
+export type Outline = Polygon | MultiPolygon;
 
 export type Area = Circle | Box | Outline | Feature<Outline> | FeatureCollection<Outline>;
 

@@ -96,6 +96,15 @@ export class Client {
     return this.#pages(requestIn(area, undefined, { ...params, limit: pageSize, versions: true }), signal);
   }
 
+  /** The shapes that contain the point, by layer and then id. Their outlines take a get of each. */
+  async containing(
+    { lat, lon }: { lat: number; lon: number },
+    { signal, ...params }: Match & Reading & { geometry?: boolean } = {},
+  ): Promise<Item[]> {
+    const request = { method: "GET", path: "containing", params: { ...params, lat, lon, versions: true } };
+    return (await this.#read<{ items: Row[] }>(request, { signal })).items.map(itemOf);
+  }
+
   async count(area: Area, { signal, ...params }: Match & CallOptions = {}): Promise<number> {
     return (await this.#read<{ count: number }>(requestIn(area, "count", params), { signal })).count;
   }

@@ -17,6 +17,8 @@ export class MeanderError extends Error {
   override name = "MeanderError";
   /** With `conflict`: the item as it was just afterwards. The results of a batch have none. */
   item?: Item;
+  /** With `conflict`: the ids of the shapes that an `outside` met. */
+  zones?: string[];
   /** With `outcome_unknown`: repeat the write with this key to learn its outcome, and to have it applied once. */
   key?: string;
   retryAfterS = 0;
@@ -49,11 +51,13 @@ export class BatchError extends Error {
 export interface ErrorReply {
   error: { code: ErrorCode; message: string };
   item?: Row;
+  zones?: string[];
 }
 
 export function errorOf(reply: ErrorReply): MeanderError {
   const error = new MeanderError(reply.error.code, reply.error.message);
   error.item = reply.item && itemOf(reply.item);
+  error.zones = reply.zones;
   return error;
 }
 

@@ -1,4 +1,5 @@
 /** What calls return. */
+import type { Outline } from "./areas.js";
 
 /** A whole number from 2^53 on is a bigint. */
 export type Field = string | number | bigint | boolean;
@@ -17,6 +18,8 @@ export interface Item {
   ttlS?: number;
   /** In the answer to a search. */
   distanceM?: number;
+  /** A shape's. Searches and watches leave it out. */
+  geometry?: Outline;
 }
 
 /** The outcome of a write. */
@@ -52,7 +55,7 @@ export type WatchEvent = { cursor: string } & (
 );
 
 /** An item as a gateway writes it. */
-export interface Row extends Pick<Item, "layer" | "id" | "lat" | "lon" | "version"> {
+export interface Row extends Pick<Item, "layer" | "id" | "lat" | "lon" | "version" | "geometry"> {
   value?: string;
   value_base64?: string;
   fields?: Record<string, Field>;
@@ -68,6 +71,7 @@ export function itemOf(row: Row): Item {
   const item: Item = { layer, id, lat, lon, value, fields: row.fields ?? {}, version };
   if (row.ttl_s !== undefined) item.ttlS = row.ttl_s;
   if (row.distance_m !== undefined) item.distanceM = row.distance_m;
+  if (row.geometry) item.geometry = row.geometry;
   return item;
 }
 

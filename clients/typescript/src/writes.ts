@@ -1,4 +1,5 @@
 /** What a write asks for. */
+import type { Outline } from "./areas.js";
 import { MeanderError } from "./errors.js";
 import { itemRequest, type Params, type Request } from "./gateways.js";
 import type { Field } from "./results.js";
@@ -13,18 +14,27 @@ export interface Conditions {
   key?: string;
 }
 
-export interface Put extends Conditions {
-  lat: number;
-  lon: number;
+interface Contents extends Conditions {
+  lat?: number;
+  lon?: number;
   value?: string | Uint8Array;
-  fields?: Record<string, Field>;
   ttlS?: number;
+  /** Layers, in each of which some shape must contain the position. */
+  inside?: string | string[];
+  /** Layers in which none may. */
+  outside?: string | string[];
 }
 
-export interface Patch extends Partial<Omit<Put, "fields">> {
+export type Put = Contents & { fields?: Record<string, Field> } & (
+    { lat: number; lon: number } | { geometry: Outline }
+  );
+
+export interface Patch extends Contents {
   /** null removes a field. */
   fields?: Record<string, Field | null>;
   add?: Record<string, number | bigint>;
+  /** null makes a shape a plain item. */
+  geometry?: Outline | null;
   upsert?: boolean;
 }
 
@@ -38,17 +48,23 @@ export type Body = Pick<Write, "op" | "layer" | "id" | "key"> & Record<string, u
 
 /** The key is for a write that has none of its own. Unknown names are passed on, for the gateway to refuse. */
 export function bodyOf(write: Write, key: string | undefined): Body {
-  const { ifVersion, ifAbsent, ifPresent, ttlS, where, value, ...others } = write as Write & Patch;
+  const { ifVersion, ifAbsent, ifPresent, ttlS, where, inside, outside, value, ...others } = write as Write & Patch;
   return {
     if_version: ifVersion,
     if_absent: ifAbsent,
     if_present: ifPresent,
     ttl_s: ttlS,
-    where: typeof where === "string" ? [where] : where,
+    where: listOf(where),
+    inside: listOf(inside),
+    outside: listOf(outside),
     ...(value instanceof Uint8Array ? { value_base64: btoa(latin1(value)) } : { value }),
     ...others,
     key: write.key ?? key,
   };
+}
+
+function listOf(names: string | string[] | undefined): string[] | undefined {
+  return typeof names === "string" ? [names] : names;
 }
 
 export function requestOf({ op, layer, id, key, ...others }: Body): Request {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
-import { BatchError, Client, MeanderError, type ChangePage, type Conditions, type Write } from "meander-client";
+import { BatchError, Client, MeanderError } from "meander-client";
+import type { ChangePage, Conditions, Outline, Write } from "meander-client";
 import { all, PATIENT, startGateway, tokenOf } from "./gateways.js";
 
 const { url } = await startGateway();
@@ -38,6 +39,19 @@ test("a failed condition brings the item", async () => {
   });
   await assert.rejects(client.delete(layer, "a", { ifVersion: version }), { code: "conflict" });
   await assert.rejects(client.patch(layer, "b", { value: "x" }), { code: "not_found" });
+});
+
+test("a shape is stored, looked up and required", async () => {
+  const layer = randomUUID();
+  const ring = JSON.parse("[[19, 9], [21, 9], [20, 11.5], [19, 9]]") as number[][];
+  const geometry: Outline = { type: "Polygon", coordinates: [ring] };
+  await client.put(layer, "z", { geometry });
+  const [zone] = await client.containing(here, { layer, geometry: true });
+  assert.deepEqual([zone?.id, zone?.geometry], ["z", geometry]);
+  await client.batch([{ op: "put", layer, id: "a", ...here, inside: layer }]);
+  await assert.rejects(client.patch(layer, "a", { ...here, outside: layer }), { code: "conflict", zones: ["z"] });
+  await client.patch(layer, "z", { geometry: null });
+  assert.deepEqual(await client.containing(here, { layer }), []);
 });
 
 test("mistakes are errors and change nothing", async () => {

@@ -50,9 +50,9 @@ class Client:
     def close(self) -> None:
         self._gateways.http.close()
 
-    def put(self, layer: str, id: str, *, lat: float, lon: float, **options: Unpack[PutOptions]) -> Saved:
+    def put(self, layer: str, id: str, **options: Unpack[PutOptions]) -> Saved:
         """Inserts the item, or replaces all of it."""
-        return self._write(Write.put(layer, id, lat=lat, lon=lon, **options))
+        return self._write(Write.put(layer, id, **options))
 
     def patch(self, layer: str, id: str, **options: Unpack[PatchOptions]) -> Saved:
         """Changes only what is given."""
@@ -93,6 +93,13 @@ class Client:
     ) -> Iterator[Item]:
         """Nearest first, a page at a time. An item that moves meanwhile may come twice, or not at all."""
         return self._pages(request_in(area, None, {**match, "limit": page_size, "values": values, "versions": True}))
+
+    def containing(
+        self, lat: float, lon: float, *, values: bool = True, geometry: bool = False, **match: Unpack[Match]
+    ) -> Items:
+        """The shapes that contain the point, by layer and then id. Their outlines take a get of each."""
+        params = {**match, "lat": lat, "lon": lon, "values": values, "geometry": geometry, "versions": True}
+        return Items(map(Item.of, self._read(Request("GET", "containing", params))["items"]))
 
     def count(self, area: Area, **match: Unpack[Match]) -> int:
         return int(self._read(request_in(area, "count", match))["count"])

@@ -1,6 +1,6 @@
 """Why a call has failed."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from .results import Item, Saved
@@ -30,6 +30,8 @@ class Conflict(MeanderError):
 
     item: Item | None = None
     """As it was just afterwards. The results of a batch have none."""
+    zones: Sequence[str] = ()
+    """The ids of the shapes that an `outside` met."""
 
 
 class NotFound(MeanderError):
@@ -71,6 +73,7 @@ _BY_CODE = {
 def error_of(reply: Mapping[str, Any]) -> MeanderError:
     code = reply["error"]["code"]
     error = _BY_CODE.get(code, MeanderError)(code, reply["error"]["message"])
-    if isinstance(error, Conflict) and "item" in reply:
-        error.item = Item.of(reply["item"])
+    if isinstance(error, Conflict):
+        error.item = Item.of(reply["item"]) if "item" in reply else None
+        error.zones = reply.get("zones", ())
     return error

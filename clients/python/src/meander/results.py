@@ -25,6 +25,8 @@ class Item:
     """The seconds that it has left."""
     distance_m: float | None
     """In the answer to a search."""
+    geometry: dict[str, Any] | None = None
+    """A shape's GeoJSON. Searches and watches leave it out."""
 
     @classmethod
     def of(cls, row: Mapping[str, Any]) -> Self:
@@ -39,6 +41,7 @@ class Item:
             int(row["version"]),
             row.get("ttl_s"),
             row.get("distance_m"),
+            row.get("geometry"),
         )
 
 
@@ -48,14 +51,15 @@ class Items(list[Item]):
     def to_geopandas(self) -> "geopandas.GeoDataFrame":
         """A row for each item, and a column for each field. A field with the name of another column gets `fields.`."""
         import geopandas
+        from shapely.geometry import Point, shape
 
         own = ("layer", "id", "version", "value", "ttl_s", "distance_m")
         columns = {name: _column([getattr(item, name) for item in self]) for name in own}
         for name in dict.fromkeys(name for item in self for name in item.fields):
             heading = f"fields.{name}" if name in (*own, "geometry") else name
             columns[heading] = _column([item.fields.get(name) for item in self])
-        points = geopandas.points_from_xy([item.lon for item in self], [item.lat for item in self])
-        return geopandas.GeoDataFrame(columns, geometry=points, crs="EPSG:4326")
+        places = [shape(item.geometry) if item.geometry else Point(item.lon, item.lat) for item in self]
+        return geopandas.GeoDataFrame(columns, geometry=places, crs="EPSG:4326")
 
 
 def _column(values: list[Any]) -> object:

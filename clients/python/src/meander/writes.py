@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self, TypedDict, Unpack
 
+from .areas import GeoJson, geojson
 from .errors import MeanderError, OutcomeUnknown
 from .gateways import Request, item_request
 from .results import Field
@@ -20,20 +21,29 @@ class Conditions(TypedDict, total=False):
     """Makes your own repeats of the call safe too. By default each call gets a new one."""
 
 
-class PutOptions(Conditions, total=False):
-    value: str | bytes
-    fields: Mapping[str, Field]
-    ttl_s: float
-
-
-class PatchOptions(Conditions, total=False):
+class Contents(Conditions, total=False):
     lat: float
     lon: float
     value: str | bytes
+    ttl_s: float
+    inside: str | Sequence[str]
+    """Layers, in each of which some shape must contain the position."""
+    outside: str | Sequence[str]
+    """Layers in which none may."""
+
+
+class PutOptions(Contents, total=False):
+    fields: Mapping[str, Field]
+    geometry: GeoJson
+    """A Polygon or MultiPolygon. Only a put with one may leave out `lat` and `lon`."""
+
+
+class PatchOptions(Contents, total=False):
     fields: Mapping[str, Field | None]
     """None removes a field."""
     add: Mapping[str, float]
-    ttl_s: float
+    geometry: GeoJson | None
+    """None makes a shape a plain item."""
     upsert: bool
 
 
@@ -47,8 +57,8 @@ class Write:
     options: Mapping[str, Any]
 
     @classmethod
-    def put(cls, layer: str, id: str, *, lat: float, lon: float, **options: Unpack[PutOptions]) -> Self:
-        return cls("put", layer, id, {"lat": lat, "lon": lon, **options})
+    def put(cls, layer: str, id: str, **options: Unpack[PutOptions]) -> Self:
+        return cls("put", layer, id, options)
 
     @classmethod
     def patch(cls, layer: str, id: str, **options: Unpack[PatchOptions]) -> Self:
@@ -67,8 +77,11 @@ class Write:
             body["value_base64"] = base64.b64encode(body.pop("value")).decode()
         if isinstance(body.get("if_version"), int):
             body["if_version"] = str(body["if_version"])
-        if isinstance(body.get("where"), str):
-            body["where"] = [body["where"]]
+        for name in ("where", "inside", "outside"):
+            if isinstance(body.get(name), str):
+                body[name] = [body[name]]
+        if body.get("geometry") is not None:
+            body["geometry"] = geojson(body["geometry"])
         return body
 
     def request(self, body: Mapping[str, Any]) -> Request:
