@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
+import dev.meander.client.Geometries;
+import dev.meander.client.Search;
+import dev.meander.geo.Position;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
@@ -59,7 +62,7 @@ import tools.jackson.databind.JsonNode;
 class BackupCommandsTest {
     private static final int STILL = 30_000;
     private static final int MOVERS = 2000;
-    private static final int ODD = 4;
+    private static final int ODD = 5;
     private static final int ITEMS = STILL + MOVERS + ODD;
     private static final String LEDGER = "meander-restore";
 
@@ -95,6 +98,11 @@ class BackupCommandsTest {
         writes.add(Write.put("odd", "=\"Zürich\"\n\0😀", -0.0, Double.MIN_VALUE, new byte[0]));
         writes.add(Write.put("odd", "fields", 1, 2, new byte[0])
                 .fields(Map.of("n", 0.1, "whole", 7, "owner", 9007199254740993L, "yes", true, "text", "true")));
+        List<Position> ring = IntStream.range(0, 32_000)
+                .mapToDouble(i -> i * Math.PI / 16_000)
+                .mapToObj(angle -> new Position(45 + 9 * Math.sin(angle), 9 * Math.cos(angle)))
+                .toList();
+        writes.add(Write.put("odd", "shape", Geometries.polygon(List.of(ring)), large));
         writes.add(Write.put("odd", "expires", 1, 2, new byte[0]).ttl(Duration.ofHours(1)));
         assertThat(from.batch(writes)).allMatch(Outcome::saved);
         good = clusters.resolve("good");
@@ -126,6 +134,8 @@ class BackupCommandsTest {
         assertThat(to.get("odd", "expires").orElseThrow().timeLeft())
                 .isBetween(Duration.ofMinutes(45), Duration.ofHours(1));
         assertThat(to.get("odd", "fields").orElseThrow().timeLeft()).isNull();
+        assertThat(to.containingWithGeometry(Search.point(53, 1)).items())
+                .containsExactly(to.get("odd", "shape").orElseThrow());
         assertThat(on(target.dir(), "near", 0, 0, "30000km", "--count").ok().out())
                 .isEqualTo(ITEMS + "\n");
     }
@@ -607,7 +617,7 @@ class BackupCommandsTest {
                                 item.value(),
                                 0,
                                 item.fields(),
-                                null))));
+null, item.geometry()))));
         return items;
     }
 }

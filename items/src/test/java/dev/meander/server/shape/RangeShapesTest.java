@@ -19,6 +19,9 @@ import dev.meander.wire.ShapeReply;
 import dev.meander.wire.ShapeStep;
 import dev.meander.wire.ShapesMeta;
 import java.util.List;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RangeShapesTest {
@@ -101,6 +104,31 @@ class RangeShapesTest {
         assertThat(versionsAt(range, LOW)).containsExactly(10L);
         assertThat(versionsAt(range, HIGH)).isEmpty();
         assertThat(versionsAt(higher, HIGH)).containsExactly(10L);
+    }
+
+    @Test
+    void shapesThatComeAndGoLeaveTheOthersInTheTable() {
+        Random random = new Random(1);
+        Set<Integer> stored = new HashSet<>();
+        for (int version = 1; version <= 2000; version++) {
+            int zone = random.nextInt(100);
+            ItemName name = ItemName.of("zones".getBytes(UTF_8), ("z" + zone).getBytes(UTF_8));
+            if (random.nextInt(2000) > version) {
+                stored.add(zone);
+                byte[] row = Rows.of(name, 0, 0, version, ByteString.EMPTY);
+                // Two zones at each place share their cells.
+                int east = zone / 2;
+                List<Position> ring = List.of(new Position(1, east), new Position(1, east + 1), new Position(2, east + 0.5));
+                put(new Piece(name, version, 0, END, row, Geometry.polygon(List.of(ring)).tiling(), 0), 0);
+            } else {
+                stored.remove(zone);
+                put(new Piece(name, version, 0, END, new byte[0], null, 0), 0);
+            }
+            for (int east = 0; east < 50; east++) {
+                assertThat(versionsAt(range, new Position(1.5, east + 0.5)))
+                        .hasSize((stored.contains(2 * east) ? 1 : 0) + (stored.contains(2 * east + 1) ? 1 : 0));
+            }
+        }
     }
 
     private ShapeReply put(Piece piece, long ticket) {
