@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A {@link WriteFence} for each part of an item that gateways have patched lately: its position, value, time to live and each field. A
+ * A {@link WriteFence} for each part of an item that gateways have patched lately: its position, value, geometry, time to live and each field. A
  * bike's reports of its position then do not stop the patch of its state that has waited in another gateway.
  *
  * <p>No write of a part began later than its entry, the entry for the whole item, and what the home has forgotten. Without any entry,
@@ -110,7 +110,8 @@ record PartFences(List<Entry> entries) {
             return NO_PARTS;
         }
         byte[] fields = change.attributes().toByteArray();
-        short[] parts = new short[3 + Attributes.countFields(fields)];
+        // The mark of a geometry counts as one more field.
+        short[] parts = new short[4 + Attributes.countFields(fields)];
         int count = 0;
         if (!change.keepsPosition()) {
             parts[count++] = POSITION;
