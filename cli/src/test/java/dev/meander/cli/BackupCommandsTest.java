@@ -11,13 +11,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ClientOptions;
 import dev.meander.client.Geometries;
-import dev.meander.client.Search;
-import dev.meander.geo.Position;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
+import dev.meander.client.Search;
 import dev.meander.client.Write;
+import dev.meander.geo.Position;
 import dev.meander.launch.LocalCluster;
 import dev.meander.transfer.backup.Backup;
 import dev.meander.transfer.backup.Contents;
@@ -617,7 +617,8 @@ class BackupCommandsTest {
                                 item.value(),
                                 0,
                                 item.fields(),
-null, item.geometry()))));
+                                null,
+                                item.geometry()))));
         return items;
     }
 }

@@ -27,13 +27,17 @@ class Version4ShapesTest {
         Version4Shapes.hide(reply);
 
         assertThat(reply.getFetchReply().getResults(0).getItem())
-                .isEqualTo(WireItem.newBuilder().setValue(VALUE).setAttributes(FIELDS).build());
+                .isEqualTo(WireItem.newBuilder()
+                        .setValue(VALUE)
+                        .setAttributes(FIELDS)
+                        .build());
     }
 
     @Test
     void anExportIsRefusedOnlyIfItMeetsAShape() {
         assertThat(scanned(VALUE, FIELDS).hasScanReply()).isTrue();
-        assertThat(scanned(VALUE.concat(OUTLINE), MARKED).getFailure().getMessage()).contains("upgrade it");
+        assertThat(scanned(VALUE.concat(OUTLINE), MARKED).getFailure().getMessage())
+                .contains("upgrade it");
     }
 
     private static Message.Builder scanned(ByteString value, ByteString attributes) {

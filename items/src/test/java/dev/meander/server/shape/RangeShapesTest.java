@@ -18,8 +18,8 @@ import dev.meander.wire.RangeMeta;
 import dev.meander.wire.ShapeReply;
 import dev.meander.wire.ShapeStep;
 import dev.meander.wire.ShapesMeta;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -118,8 +118,18 @@ class RangeShapesTest {
                 byte[] row = Rows.of(name, 0, 0, version, ByteString.EMPTY);
                 // Two zones at each place share their cells.
                 int east = zone / 2;
-                List<Position> ring = List.of(new Position(1, east), new Position(1, east + 1), new Position(2, east + 0.5));
-                put(new Piece(name, version, 0, END, row, Geometry.polygon(List.of(ring)).tiling(), 0), 0);
+                List<Position> ring =
+                        List.of(new Position(1, east), new Position(1, east + 1), new Position(2, east + 0.5));
+                put(
+                        new Piece(
+                                name,
+                                version,
+                                0,
+                                END,
+                                row,
+                                Geometry.polygon(List.of(ring)).tiling(),
+                                0),
+                        0);
             } else {
                 stored.remove(zone);
                 put(new Piece(name, version, 0, END, new byte[0], null, 0), 0);
