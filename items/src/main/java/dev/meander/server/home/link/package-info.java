@@ -4,7 +4,8 @@
  * taken. A step that the range no longer owns goes back to {@code GroundCaller}, with the newer descriptors that the
  * reply has brought.
  *
- * <p>A {@code GroundLink} carries the calls to one other server, for all its ranges. Only so many bytes may lie unread
+ * <p>A {@code GroundLink} carries the calls to one other server, for all its ranges. Those of one round share a message ({@code
+ * StepBundle}), but each is answered by itself, so a slow range holds up no other. Only so many bytes may lie unread
  * there, and a slow server gets the steps of all its ranges together ({@code LinkWindow}). A range that holds a
  * crowd does not wait until it is slow: it tells each home how long to rest between calls ({@code LoadEstimator}).
  *
