@@ -62,6 +62,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [Applying beside the loop](background-apply.md) | Busy writes take under half as long, for 12% more CPU. |
 | [Carrying appends](carrying-appends.md) | Flat messages take 8% off the loops, and the pulse goes where entries are quick. Fewer visits to a replica showed no sure gain, so counters for each peer were not built. |
 | [Flat records](flat-records.md) | A write keeps its bytes from the home's log to the block. That saves 1 µs a server; a cache and an index of notes cost more. |
+| [Bundles of steps](bundles-of-steps.md) | One message a round for each link, prefetching in waves, and checks of fields that are not logged: adds run twice as fast. Flat frames from the client would save under 3%. |
 | [Homes on a sixth of the servers](homes-on-few-servers.md) | 13% less CPU for a thin write, and six times the stall from one death. Not kept. |
 | [Backlogs](backlogs.md) | Costs that grew when a server was behind. No gain in goodput was shown. |
 | [Thin load](thin-load.md) | Sockets, wake-ups, syncs and the data itself put the roofline at 340 µs an operation, above the aim of 300. Naps of the loop save a seventh, and double a write's wait. |
