@@ -10,21 +10,22 @@ import org.jspecify.annotations.Nullable;
  * The rows that fast movers have lately left behind on this server, for readers who came a round trip too late. They are
  * only in memory, and a reader that finds none asks again. For any thread.
  *
- * <p>They lie in a ring, where the newest overwrite the oldest. An entry is its cell (8 bytes), the lengths of the name and
- * the row (4 each), and those two. A table leads from a hash of the key to the last entry that had that hash.
+ * <p>They lie in a ring, where the newest overwrite the oldest. An entry is the place of the one before it with the same
+ * hash (8 bytes), its cell (8), the lengths of the name and the row (4 each), and those two. A table leads from a hash of the key
+ * to the last entry that had that hash. So a row is found for as long as the ring has it.
  */
 public final class Departures {
     /** In versions. An item that stays for longer can be read where it is. */
     private static final long BRIEF_STAY = 2_000_000;
 
-    private static final int HEADER_BYTES = 16;
+    private static final int HEADER_BYTES = 24;
 
     /** A few of the largest rows. */
     private static final int MIN_BYTES = 4 << 20;
 
     private static final int MAX_BYTES = 16 << 20;
 
-    /** Enough that a row is seldom displaced from the table within a round trip, even in a crowd. */
+    /** A full ring has about five rows of the usual size for each slot. */
     private static final int SLOT_BITS = 14;
 
     private final int maxBytes;
@@ -60,26 +61,27 @@ public final class Departures {
             ring = ByteBuffer.wrap(Arrays.copyOf(ring.array(), Math.min(maxBytes, 2 * (at + size))));
             slots = slots.length == 0 ? new long[1 << SLOT_BITS] : slots;
         }
-        ring.position(at).putLong(cell).putInt(name.bytes().length).putInt(row.length);
+        int slot = slot(cell, name);
+ring.position(at).putLong(slots[slot]).putLong(cell).putInt(name.bytes().length).putInt(row.length);
         ring.put(name.bytes()).put(row);
-        slots[slot(cell, name)] = end + 1;
+        slots[slot] = end + 1;
         end += size;
     }
 
     synchronized byte @Nullable [] get(long cell, ItemName name) {
         long start = end == 0 ? -1 : slots[slot(cell, name)] - 1;
-        if (start < 0 || end - start > maxBytes) {
-            return null;
+        while (start >= 0 && end - start <= maxBytes) {
+            ring.position((int) (start % maxBytes));
+            start = ring.getLong() - 1;
+            long itsCell = ring.getLong();
+            int nameBytes = ring.getInt();
+            int rowBytes = ring.getInt();
+            int rowAt = ring.position() + nameBytes;
+            if (itsCell == cell && Arrays.equals(ring.array(), ring.position(), rowAt, name.bytes(), 0, name.bytes().length)) {
+                return Arrays.copyOfRange(ring.array(), rowAt, rowAt + rowBytes);
+            }
         }
-        ring.position((int) (start % maxBytes));
-        long itsCell = ring.getLong();
-        int nameBytes = ring.getInt();
-        int rowBytes = ring.getInt();
-        int rowAt = ring.position() + nameBytes;
-        return itsCell == cell
-                        && Arrays.equals(ring.array(), ring.position(), rowAt, name.bytes(), 0, name.bytes().length)
-                ? Arrays.copyOfRange(ring.array(), rowAt, rowAt + rowBytes)
-                : null;
+        return null;
     }
 
     private static int slot(long cell, ItemName name) {

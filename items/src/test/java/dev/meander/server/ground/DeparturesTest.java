@@ -35,6 +35,19 @@ class DeparturesTest {
     }
 
     @Test
+    void noRowIsLostToAnotherOfTheSameSlot() {
+        List<byte[]> rows = new ArrayList<>();
+        for (int i = 0; i < 30_000; i++) {
+            rows.add(Rows.of(name(i), 1, 2, 10, ByteString.EMPTY));
+            departures.add(i, name(i), rows.get(i), 11);
+        }
+
+        for (int i = 0; i < rows.size(); i++) {
+            assertThat(departures.get(i, name(i))).isEqualTo(rows.get(i));
+        }
+    }
+
+    @Test
     void aRowIsFoundOnlyAtTheKeyThatItLeft() {
         departures.add(1, name(1), Rows.of(name(1), 1, 2, 10, ByteString.EMPTY), 11);
         for (int other = 2; other < 100_000; other++) {
