@@ -172,8 +172,7 @@ final class Crowds {
                 .filter(site -> busy[site.index] <= busiestTaker
                         && loads[site.index] + load(traffic, site) <= MOST_TAKEN * loads[giver.index]
                         && part.stream().allMatch(piece -> site.canRelieve(giver, piece.goal)))
-                .min(Comparator.comparingDouble(
-                        site -> busy[site.index] + loads[site.index] + load(traffic, site)))
+                .min(Comparator.comparingDouble(site -> busy[site.index] + loads[site.index] + load(traffic, site)))
                 .orElse(null);
         if (taker == null || part.stream().anyMatch(Piece::weakened)) {
             return false;
@@ -207,7 +206,8 @@ final class Crowds {
 
     private double load(Traffic crowd, Site site) {
         boolean roomy = site.cores > 0 && !site.small;
-        return policy.load(roomy ? new Traffic(crowd.writes() * CROWD_WRITE_COST, crowd.readMicros()) : crowd, site.cores);
+        return policy.load(
+                roomy ? new Traffic(crowd.writes() * CROWD_WRITE_COST, crowd.readMicros()) : crowd, site.cores);
     }
 
     private static Traffic traffic(List<Piece> pieces) {

@@ -574,7 +574,15 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 0.5, 7500, 6", "4, 0.5, 14000, 3", "4, 0.95, 7500, 3", "4, 1, 7500, 3", "2, 1, 4000, 3", "4, 0.7, 20000, 3", "4, 0.9, 30000, 6"})
+    @CsvSource({
+        "2, 0.5, 7500, 6",
+        "4, 0.5, 14000, 3",
+        "4, 0.95, 7500, 3",
+        "4, 1, 7500, 3",
+        "2, 1, 4000, 3",
+        "4, 0.7, 20000, 3",
+        "4, 0.9, 30000, 6"
+    })
     void aCrowdCostsASmallMachineMoreButASmallCrowdFillsNone(int cores, double busy, double writes, int servers) {
         ModelCluster cluster = grown("abc".repeat(8));
         holders(cluster).forEach(node -> cluster.install(node, node.intValue(), cores));

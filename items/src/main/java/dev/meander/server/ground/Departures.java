@@ -62,7 +62,11 @@ public final class Departures {
             slots = slots.length == 0 ? new long[1 << SLOT_BITS] : slots;
         }
         int slot = slot(cell, name);
-ring.position(at).putLong(slots[slot]).putLong(cell).putInt(name.bytes().length).putInt(row.length);
+        ring.position(at)
+                .putLong(slots[slot])
+                .putLong(cell)
+                .putInt(name.bytes().length)
+                .putInt(row.length);
         ring.put(name.bytes()).put(row);
         slots[slot] = end + 1;
         end += size;
@@ -77,7 +81,8 @@ ring.position(at).putLong(slots[slot]).putLong(cell).putInt(name.bytes().length)
             int nameBytes = ring.getInt();
             int rowBytes = ring.getInt();
             int rowAt = ring.position() + nameBytes;
-            if (itsCell == cell && Arrays.equals(ring.array(), ring.position(), rowAt, name.bytes(), 0, name.bytes().length)) {
+            if (itsCell == cell
+                    && Arrays.equals(ring.array(), ring.position(), rowAt, name.bytes(), 0, name.bytes().length)) {
                 return Arrays.copyOfRange(ring.array(), rowAt, rowAt + rowBytes);
             }
         }

@@ -276,10 +276,16 @@ public final class LoadEstimator {
             crowdDelay.endPeriod(nowNanos - periodNanos, 2 * distanceNanos);
             periodNanos = nowNanos;
             double used = meter.getAsDouble();
-busy = Math.max(used, lateShare);
+            busy = Math.max(used, lateShare);
             double queued = queueNanos();
             distanceNanos += queued < 0 ? queued : queued * DISTANCE_PER_PERIOD;
-            periods.add(crowdShare < 1 ? 1 : Math.clamp(Math.max(searching(), queued / FULL_QUEUE_NANOS), Math.max(fullness(used), lateShare), 1));
+            periods.add(
+                    crowdShare < 1
+                            ? 1
+                            : Math.clamp(
+                                    Math.max(searching(), queued / FULL_QUEUE_NANOS),
+                                    Math.max(fullness(used), lateShare),
+                                    1));
             weigh();
         }
     }
