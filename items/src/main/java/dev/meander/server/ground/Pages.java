@@ -114,7 +114,7 @@ final class Pages {
 
     /** See {@link StepPrefetch}. */
     long touch() {
-        return pinned.size() + wholeIndex().layerCount();
+        return (long) pinned.size() + wholeIndex().layerCount();
     }
 
     /** The absent ones of these keys must not be read before this checkpoint is durable. */
