@@ -18,6 +18,9 @@ public final class ImportPace {
     private static final long LATE_FOR_CALLERS_NANOS = 3_000_000;
     private static final long LATE_FOR_PEERS_NANOS = 50_000_000;
 
+    /** For a loop that has not been working meanwhile, as when its machine's host has taken the core. */
+    private static final long ABSENT_FOR_PEERS_NANOS = 150_000_000;
+
     /** Bytes a second. An import goes on at this rate however busy the server is. */
     private static final double LEAST_RATE = 1 << 20;
 
@@ -58,19 +61,22 @@ public final class ImportPace {
         return queue.isEmpty();
     }
 
-    /** {@code lateNanos} is how long after its time this call comes. */
-    public void tick(long lateNanos, boolean hasCallers, boolean starved) {
+    /** {@code lateNanos} is how long after its time this call comes, and {@code workedNanos} what the loop has computed since the last. */
+    public void tick(long lateNanos, long workedNanos, boolean hasCallers, boolean starved) {
         double seconds = (double) (TICK_NANOS + Math.min(lateNanos, TICK_NANOS)) / 1e9;
         credit = Math.min(credit + rate * seconds, (double) queuedBytes);
         if (!starved) {
             taken += TICK_WEIGHT * ((double) begunSinceTick / seconds - taken);
         }
         begunSinceTick = 0;
-        if (hasCallers ? starved || lateNanos > LATE_FOR_CALLERS_NANOS : !starved && lateNanos > LATE_FOR_PEERS_NANOS) {
+        boolean late = hasCallers
+                ? lateNanos > LATE_FOR_CALLERS_NANOS
+                : Math.min(lateNanos, workedNanos) > LATE_FOR_PEERS_NANOS || lateNanos > ABSENT_FOR_PEERS_NANOS;
+        if (hasCallers ? starved || late : !starved && late) {
             rate = Math.max(LEAST_RATE, rate * FALL);
         } else if (starved) {
             rate = Math.max(LEAST_RATE, taken / 2);
-        } else if (credit < (double) queuedBytes) {
+        } else if (credit < (double) queuedBytes && lateNanos <= LATE_FOR_PEERS_NANOS) {
             rate *= hasCallers ? RISE_BESIDE_CALLERS : RISE_ALONE;
         }
     }

@@ -93,12 +93,13 @@ public final class InsertService {
         long wait =
                 ImportPace.TICK_NANOS - 1000 * Math.floorMod(services.clock().now(), ImportPace.TICK_NANOS / 1000);
         long dueNanos = services.loop().nanos() + wait;
-        services.loop().schedule(wait, () -> tick(dueNanos));
+        long processorNanos = services.loop().processorNanos();
+        services.loop().schedule(wait, () -> tick(dueNanos, services.loop().processorNanos() - processorNanos));
     }
 
-    private void tick(long dueNanos) {
+    private void tick(long dueNanos, long workedNanos) {
         long now = services.loop().nanos();
-        pace.tick(now - dueNanos, callers.exist(now), replicas.isNearlyStarved());
+        pace.tick(now - dueNanos, workedNanos, callers.exist(now), replicas.isNearlyStarved());
         long period = services.clock().now()
                 / (ImportPace.TICK_NANOS / 1000 * (1 + services.map().serverCount() / SERVERS_PER_TICK));
         if (period != releasedPeriod) {

@@ -16,6 +16,9 @@ class ImportPaceTest {
     private int refused;
     private boolean starved;
 
+    /** At every fourth tick. */
+    private long stolenNanos;
+
     /** A loop that needs 5 ns for a byte is 3 ms late after 0.6 MB, and 50 ms late after 10 MB. */
     @Test
     void callersGetMostOfTheLoopBackWithinASecond() {
@@ -48,6 +51,17 @@ class ImportPaceTest {
     }
 
     @Test
+    void pausesThatTheImportHasNotCausedSlowItOnlyIfTheyAreLong() {
+        stolenNanos = 60_000_000;
+        run(3, false, 20);
+        assertThat(run(1, false, 20)).isGreaterThan(50_000_000);
+
+        stolenNanos = 200_000_000;
+        run(8, false, 20);
+        assertThat(run(1, false, 20)).isLessThan(3_000_000);
+    }
+
+    @Test
     void aStarvedServerWithCallersKeepsToTheLeastRate() {
         run(3, true, 5);
         starved = true;
@@ -76,7 +90,8 @@ class ImportPaceTest {
             long released = begunBytes;
             pace.release(now);
             now += TICK_NANOS;
-            pace.tick((begunBytes - released) * nanosPerByte, hasCallers, starved);
+            long worked = (begunBytes - released) * nanosPerByte;
+            pace.tick(worked + (tick % 4 == 0 ? stolenNanos : 0), worked, hasCallers, starved);
         }
         return begunBytes - before;
     }
