@@ -90,10 +90,10 @@ class ImportScenarioTest {
         assertThat(failedSearches(1, 15_000)).isZero();
     }
 
-    /** An import returns only after this, but other callers may search meanwhile. */
+    /** An import returns only after this, but other callers may search meanwhile. About one seed in ten shows it. */
     @Test
     void searchesAreAnsweredThoughLoadingTakesNearlyAllOfTheProcessors() {
-        long failed = LongStream.rangeClosed(1, 12)
+        long failed = LongStream.rangeClosed(1, 120)
                 .map(seed -> failedSearches(seed, 100_000))
                 .filter(count -> count > 0)
                 .findFirst()
