@@ -1,5 +1,6 @@
 package dev.meander.transfer.backup;
 
+import dev.meander.protocol.Protocol;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -78,6 +79,10 @@ final class Ledger {
 
     /** Fails as {@link #open} would just now, but changes nothing. */
     void probe() {
+int version = layer.isEmpty() ? 0 : client.status().getClusterVersion();
+if (version != 0 && version < Protocol.SINCE_0_7) {
+ throw new MeanderException(ErrorCode.INVALID, "the restore of one layer needs cluster version 5; run `meander upgrade`");
+}
         long items = client.get(LAYER, ID).isPresent() ? 0 : count();
         Item ledger = client.get(LAYER, ID).orElse(null);
         if (ledger == null && items > 0) {

@@ -247,7 +247,7 @@ public final class HistoryLog implements RangeHistory.Log {
 
     /** How much to copy from another server at a time. */
     public int copyBytes() {
-        return CACHED_BLOCKS / 4 * blockBytes;
+        return CACHED_BLOCKS / 4 * fullBytes();
     }
 
     /** Whether far more is in memory than should be. */
