@@ -43,8 +43,12 @@ class WitnessTest {
         cluster.missedNanos = 60_000 * MS;
         cluster.searcherHasStoppedClock = true;
         for (int id = 1; id <= 3; id++) {
+            FakeServer server = cluster.server(id);
+            // Only the witness is slow, so both replies come before its word.
+            server.replyDelayNanos = 300_000;
             for (long end : new long[] {ended + 120_000 * MS, ended}) {
-                cluster.server(id).once(QUERY, (request, serve) -> {
+                server.once(QUERY, (request, serve) -> {
+                    server.replyDelayNanos = end == ended ? 100_000 : 0;
                     cluster.leaseEndNanos = end;
                     return serve.get();
                 });
