@@ -716,6 +716,7 @@ class BarrierScenarioTest {
         stage.place(IN_PARIS, late);
         stage.place(Key.CONTROL, late);
         stage.placeHomes(late);
+        stage.leadNothingBesideThePlanner();
         stage.rest();
     }
 

@@ -137,6 +137,10 @@ class RequestKeyScenarioTest {
 
         restartAll();
         assertReplayed(bookings(300), outcomes);
+        // The first start may have had them from the log. This one has them from a checkpoint.
+        stage.world.runFor(2 * SECONDS);
+        restartAll();
+        assertReplayed(bookings(300), outcomes);
         stage.split(HOME);
         assertReplayed(bookings(300), outcomes);
         stage.moveAway(HOME);
