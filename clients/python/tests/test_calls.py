@@ -102,6 +102,13 @@ def test_geopandas_keeps_whole_numbers_beside_gaps(client: Client, layer: str) -
     assert Items().to_geopandas().empty
 
 
+def test_cells_of_a_frame_can_be_written_back(client: Client, layer: str) -> None:
+    client.put(layer, "a", lat=10, lon=20, fields={"sim": 2**60 + 1, "free": True})
+    frame = client.search(NEAR, layer=layer).to_geopandas()
+    client.patch(layer, "a", fields={"was": frame["sim"][0], "too": frame["free"][0]}, if_version=frame["version"][0])
+    assert client.count(NEAR, layer=layer, filter=f"was = {2**60 + 1} AND too = true") == 1
+
+
 def test_a_feed_gives_the_items_and_then_each_change(client: Client, layer: str) -> None:
     client.put(layer, "a", lat=10, lon=20)
     pages = list(client.changes(layer, snapshot=True, follow=False))

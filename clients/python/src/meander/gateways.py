@@ -40,7 +40,14 @@ def item_request(
 
 
 def encode(body: object) -> bytes:
-    return json.dumps(body, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+    return json.dumps(body, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain).encode()
+
+
+def _plain(value: Any) -> object:  # noqa: ANN401
+    """The cells of a data frame are NumPy's own numbers and booleans."""
+    if not hasattr(value, "item"):
+        raise TypeError(f"a {type(value).__name__} cannot be stored")
+    return value.item()
 
 
 class Gateways:

@@ -3,6 +3,7 @@
 import base64
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from numbers import Integral
 from typing import Any, Literal, Self, TypedDict, Unpack
 
 from .areas import GeoJson, geojson
@@ -75,7 +76,7 @@ class Write:
             body["key"] = key
         if isinstance(body.get("value"), bytes):
             body["value_base64"] = base64.b64encode(body.pop("value")).decode()
-        if isinstance(body.get("if_version"), int):
+        if isinstance(body.get("if_version"), Integral):
             body["if_version"] = str(body["if_version"])
         for name in ("where", "inside", "outside"):
             if isinstance(body.get(name), str):
