@@ -41,7 +41,7 @@ A snapshot leaves out the items that change before their turn. Three histories g
 
 ## What the simulator found
 
-One seed in twelve runs an archive that crashes at its commits, and adds restores to the history as exports of their instants, within 10 ms and what the clocks were off by. In 90 seeds, 1,344 restores were right.
+One seed in twelve runs an archive that crashes at its commits, and adds restores to the history as exports of their instants, within 10 ms and what the clocks were off by. In 138 seeds, over 2,000 restores were right.
 Two seeds never got a base: the archive's clock had gone back before its first base was whole, and that base waited for a time in the future. I had handled a clock that goes back only where a base served.
 Bases now age by the cluster time, since a clock that is a year ahead for a moment would otherwise prune them all.
 
@@ -51,6 +51,9 @@ Bases now age by the cluster time, since a clock that is a year ahead for a mome
 
 The fence of a whole restore now names a layer. What a search of all layers should do meanwhile was the hard choice. To fail stops the main job, and to show the part that is loaded breaks "unavailable until whole".
 So it leaves the layer out, which was empty before. Counts by cell and watches correct a search by the history, which hides nothing, so of all layers they fail.
+
+The archive gets such a layer's items as they are loaded. I had only noted that in the manual, and a test on real servers then restored 1,308 of 20,000 items as "complete". A restore to a time now reads the
+progress item of that time, and refuses or leaves out what was closed.
 
 Running the runbook showed that the usual case is another: bikes go on reporting, so the layer is not empty a second after its drop. Hence `--only-missing`, which closes nothing.
 

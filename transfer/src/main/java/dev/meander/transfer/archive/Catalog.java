@@ -135,7 +135,7 @@ public record Catalog(
                         .map(base -> base.untilMillis() == 0 ? base.ended(head.untilMillis) : base));
     }
 
-    /** The wall clock has gone back to this. Later times will come again, and only a new base may serve them. */
+    /** Only a new base may serve later times than this: the wall clock has gone back to it, or the changes after it are lost. */
     Catalog rewound(long millis) {
         return restarted(
                 head.cursor,
@@ -179,7 +179,9 @@ public record Catalog(
         return withBases(List.copyOf(bases.subList(first, bases.size())));
     }
 
-    private Catalog withBases(List<Base> others) {
+    Catalog without(Base lost) { return withBases(bases.stream().filter(base -> !base.equals(lost)).toList()); }
+
+private Catalog withBases(List<Base> others) {
         return new Catalog(format, id, share, cluster, head, others, basesBegun, drops);
     }
 }

@@ -1,5 +1,10 @@
 package dev.meander.transfer.archive;
 
+import java.util.Set;
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.concurrent.ConcurrentSkipListSet;
+import dev.meander.transfer.backup.Restore;
+import dev.meander.client.Item;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -41,7 +46,12 @@ public final class Moment implements Source, Closeable {
     private final int parts;
     private final int bucketsPerPart;
     private final Map<String, HistoryRecord> lastDrops = new HashMap<>();
-    private @Nullable Buckets buckets;
+    private final Set<String> leftOut = new ConcurrentSkipListSet<>();
+
+/** What a restore that was then under way had written of its progress. */
+private List<Item> ledgers = List.of();
+
+private @Nullable Buckets buckets;
     private long clusterMillis = Long.MAX_VALUE;
 
     Moment(List<String> ids, List<Replay> replays, Instant time, @Nullable String layer, Path scratch) {
@@ -80,9 +90,12 @@ public final class Moment implements Source, Closeable {
         int count = parts * bucketsPerPart;
         Buckets sorted = new Buckets(scratch, count, Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;
-        byte[] only = LayerNames.prefix(layer == null ? LayerNames.RESTORE : layer);
+        byte[] only = layer == null ? null : LayerNames.prefix(layer);
+byte[] own = LayerNames.prefix(LayerNames.RESTORE);
+Survivors progress = new Survivors();
         Consumer<HistoryRecord> sort = record -> {
-            if (record.isOfLayer(only) == (layer == null)) {
+            if (record.isOfLayer(own)) { progress.add(record); return; }
+if (only != null && !record.isOfLayer(only)) {
                 return;
             }
             if (!record.isOfItem()) {
@@ -103,7 +116,14 @@ public final class Moment implements Source, Closeable {
             clusterMillis = Math.min(clusterMillis, replay.run(sort));
         }
         sorted.flush();
-    }
+ledgers = progress.puts().map(put -> RecordPage.item(put, clusterMillis)).toList();
+checkArgument(!wasClosed(layer), "at %s, %s was being restored, and had only a part of its items. Choose a time before or after that", time, layer == null ? "the cluster" : "the layer " + layer);
+}
+
+private boolean wasClosed(@Nullable String name) { return !ledgers.isEmpty() && ledgers.stream().anyMatch(ledger -> Restore.closes(ledger, name)); }
+
+/** Of the parts that have been read: the layers that were being restored at the time, and so had been shown to nobody. */
+public Set<String> leftOut() { return leftOut; }
 
     @Override
     public void read(int part, Consumer<Row> sink) throws IOException {
@@ -113,7 +133,8 @@ public final class Moment implements Source, Closeable {
             lastDrops.values().forEach(items::add);
             requireNonNull(buckets).read(bucket, items::add);
             for (HistoryRecord put : items.puts().toList()) {
-                sink.accept(Source.row(++line, put.layer(), RecordPage.item(put, clusterMillis)));
+                Item item = RecordPage.item(put, clusterMillis);
+if (wasClosed(item.layer())) { leftOut.add(item.layer()); } else { sink.accept(Source.row(++line, item.layer(), item)); }
             }
         }
     }

@@ -93,15 +93,15 @@ public final class ShareFolder implements Shelf, Closeable {
         deleteUnneeded();
         if (!series(Catalog.CHANGES).cutAt(catalog.head().bytes())) {
             cutShort.add(dir.resolve(Catalog.CHANGES).toString());
-        }
+commit(catalog.rewound(series(Catalog.CHANGES).lastCompleteMillis(catalog.head().bytes()))); }
         for (Base base : catalog.bases()) {
             if (!series(base.series()).cutAt(base.bytes())) {
-                cutShort.add(dir.resolve(base.series()).toString());
+                cutShort.add(dir.resolve(base.series()).toString()); commit(catalog.without(base));
             }
         }
     }
 
-    /** The folders of the series whose ends were found missing when it was opened for writing. */
+    /** The folders of the series whose ends were found missing when it was opened for writing. The catalog no longer has their times. */
     public List<String> cutShort() {
         return cutShort;
     }

@@ -1,5 +1,8 @@
 package dev.meander.transfer.backup;
 
+import com.google.common.hash.Hashing;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -43,7 +46,8 @@ final class Ledger {
     /** Of the parts that are done: the items that never expire. */
     private static final String LASTING_FIELD = "lasting";
 
-    private static final String ONE_LAYER_FIELD = "one_layer";
+    /** Only in the restore of one layer: a hash of its name, which may be too long for a field. */
+private static final String LAYER_FIELD = "layer";
 
     /** The source's time, in milliseconds, if it has one. */
     private static final String TIME_FIELD = "as_of";
@@ -64,7 +68,7 @@ final class Ledger {
         this.backup = source.id();
         this.layer = source instanceof OneLayer one ? one.into() : "";
         description.put(BACKUP_FIELD, backup);
-        description.put(ONE_LAYER_FIELD, !layer.isEmpty());
+        if (!layer.isEmpty()) { description.put(LAYER_FIELD, hashOf(layer)); }
         source.time().ifPresent(time -> description.put(TIME_FIELD, time.toEpochMilli()));
     }
 
@@ -77,7 +81,15 @@ final class Ledger {
                 .map(Instant::ofEpochMilli);
     }
 
-    /** Fails as {@link #open} would just now, but changes nothing. */
+    /** Whether this item of its layer says that the other layer may be loaded only in part. Null stands for all layers. */
+static boolean closes(Item ledger, @Nullable String layer) {
+ Object only = ledger.fields().get(LAYER_FIELD);
+ return ledger.id().equals(ID) && !ledger.fields().containsKey(CLAIM_FIELD) && (only == null || (layer != null && only.equals(hashOf(layer))));
+}
+
+private static String hashOf(String layer) { return Hashing.farmHashFingerprint64().hashString(layer, UTF_8).toString(); }
+
+/** Fails as {@link #open} would just now, but changes nothing. */
     void probe() {
         int version = layer.isEmpty() ? 0 : client.status().getClusterVersion();
         if (version != 0 && version < Protocol.SINCE_0_7) {
@@ -153,7 +165,7 @@ final class Ledger {
     private static boolean isClaim(MeanderClient client, Item ledger) {
         return ledger.fields().containsKey(CLAIM_FIELD)
                 || (number(ledger) != 0
-                        && !Boolean.TRUE.equals(ledger.fields().get(ONE_LAYER_FIELD))
+                        && !ledger.fields().containsKey(LAYER_FIELD)
                         && isOpen(client, LAYER));
     }
 

@@ -1,5 +1,7 @@
 package dev.meander.transfer.backup;
 
+import org.jspecify.annotations.Nullable;
+import dev.meander.client.Item;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
@@ -41,7 +43,10 @@ public final class Restore {
         this.notes = notes;
     }
 
-    /** The time that an unfinished restore from an archive is of. */
+    /** Whether this item of the restores' own layer says that the other was loaded only in part. Null stands for all layers. */
+public static boolean closes(Item ledger, @Nullable String layer) { return Ledger.closes(ledger, layer); }
+
+/** The time that an unfinished restore from an archive is of. */
     public static Optional<Instant> timeUnderWay(MeanderClient client) {
         return Ledger.timeUnderWay(client);
     }
