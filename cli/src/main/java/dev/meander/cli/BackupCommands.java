@@ -219,13 +219,17 @@ final class BackupCommands {
             try (Moment moment = Archive.awaiting(dir, time).at(time, layer, scratch)) {
                 terminal().say("Reading the archive as of " + time + ".");
                 use(moment, own);
-moment.leftOut().forEach(name -> terminal().say("The layer " + Terminal.visible(name) + " is left out: it was being restored at that time."));
+                moment.leftOut()
+                        .forEach(name -> terminal()
+                                .say("The layer " + Terminal.visible(name)
+                                        + " is left out: it was being restored at that time."));
             }
         }
 
         /** The archive has gone on since an interrupted restore chose its latest time. */
         private Instant defaultTime() throws IOException {
-            Optional<Instant> begun = Optional.empty(); if (!dryRun && !onlyMissing) {
+            Optional<Instant> begun = Optional.empty();
+            if (!dryRun && !onlyMissing) {
                 try (MeanderClient client = connect()) {
                     begun = Restore.timeUnderWay(client);
                 }

@@ -1,7 +1,5 @@
 package dev.meander.cli;
 
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -24,6 +22,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.security.Security;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -113,7 +113,8 @@ public final class Main {
                 .setPosixClusteredShortOptionsAllowed(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Double.class, Main::decimal)
-                .registerConverter(double.class, Main::decimal).registerConverter(OffsetDateTime.class, Main::time)
+                .registerConverter(double.class, Main::decimal)
+                .registerConverter(OffsetDateTime.class, Main::time)
                 .setOut(new PrintWriter(terminal.out(), true, UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, UTF_8))
                 .setParameterExceptionHandler((wrong, _) -> main.misused(wrong))
@@ -160,15 +161,16 @@ public final class Main {
     }
 
     private static OffsetDateTime time(String text) {
- try {
-   // RFC 3339 allows a space, which is what `date --rfc-3339` prints.
-   return OffsetDateTime.parse(text.strip().replace(' ', 'T'));
- } catch (DateTimeParseException e) {
-   throw new CommandLine.TypeConversionException("'" + text + "' is no RFC 3339 time, such as 2027-01-10T14:04:00Z or 2027-01-10T15:04:00+01:00");
- }
-}
+        try {
+            // RFC 3339 allows a space, which is what `date --rfc-3339` prints.
+            return OffsetDateTime.parse(text.strip().replace(' ', 'T'));
+        } catch (DateTimeParseException e) {
+            throw new CommandLine.TypeConversionException(
+                    "'" + text + "' is no RFC 3339 time, such as 2027-01-10T14:04:00Z or 2027-01-10T15:04:00+01:00");
+        }
+    }
 
-private static void addHelp(CommandLine command) {
+    private static void addHelp(CommandLine command) {
         if (command.getCommandSpec().findOption("--help") == null) {
             command.getCommandSpec()
                     .addOption(OptionSpec.builder("-h", "--help")

@@ -1,11 +1,11 @@
 package dev.meander.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static dev.meander.cli.Run.meander;
 import static dev.meander.cli.Run.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.client.Geometries;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
@@ -143,23 +143,25 @@ class ArchiveCommandsTest {
     }
 
     @Test
-void aLayerThatWasHalfRestoredAtTheTimeNeverPassesForWhole() {
- on(source.dir(), "restore", archive, "--as-of", beforeDrop, "--layer=bikes", "--into=half", "--share=1/2").ok();
- Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-Instant amid = Instant.now();
- try {
-   awaitTime(amid);
-   on(target.dir(), "restore", archive, "--as-of", amid, "--layer=half").exits(Exit.INVALID, "was being restored");
-   on(target.dir(), "restore", archive, "--as-of", amid).exits(Exit.OK, "The layer half is left out");
-   assertThat(to.layers()).containsOnlyKeys("bikes", "shops");
- } finally {
-   from.dropLayer(LayerNames.RESTORE);
-   from.dropLayer("half");
-   awaitTime(Instant.now());
- }
-}
+    void aLayerThatWasHalfRestoredAtTheTimeNeverPassesForWhole() {
+        on(source.dir(), "restore", archive, "--as-of", beforeDrop, "--layer=bikes", "--into=half", "--share=1/2")
+                .ok();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        Instant amid = Instant.now();
+        try {
+            awaitTime(amid);
+            on(target.dir(), "restore", archive, "--as-of", amid, "--layer=half")
+                    .exits(Exit.INVALID, "was being restored");
+            on(target.dir(), "restore", archive, "--as-of", amid).exits(Exit.OK, "The layer half is left out");
+            assertThat(to.layers()).containsOnlyKeys("bikes", "shops");
+        } finally {
+            from.dropLayer(LayerNames.RESTORE);
+            from.dropLayer("half");
+            awaitTime(Instant.now());
+        }
+    }
 
-@Test
+    @Test
     void intoALayerThatIsInUseOnlyTheMissingItemsGo() {
         to.put("bikes", "id8", 1, 2, "later".getBytes(UTF_8));
 
@@ -193,8 +195,9 @@ Instant amid = Instant.now();
                         Instant.parse(shown.get("from").asString()),
                         Instant.parse(shown.at("/drops/0/time").asString()));
         assertThat(on(source.dir(), "status", "--json").json().get("readers")).hasSize(2);
-        on(target.dir(), "restore", archive, "--as-of", "2020-01-01 00:00:00+02:00").exits(Exit.INVALID, "It has the times from");
-on(target.dir(), "restore", archive, "--as-of", "2020-01-01 00:00").exits(Exit.INVALID, "no RFC 3339 time");
+        on(target.dir(), "restore", archive, "--as-of", "2020-01-01 00:00:00+02:00")
+                .exits(Exit.INVALID, "It has the times from");
+        on(target.dir(), "restore", archive, "--as-of", "2020-01-01 00:00").exits(Exit.INVALID, "no RFC 3339 time");
     }
 
     @Test
@@ -236,10 +239,15 @@ on(target.dir(), "restore", archive, "--as-of", "2020-01-01 00:00").exits(Exit.I
                     .redirectError(Redirect.DISCARD)
                     .start());
         }
-        awaitTime(now); }
+        awaitTime(now);
+    }
 
-private static void awaitTime(Instant time) {
-while (!reaches(time) || from.status().getReadersCount() < 2) { assertThat(ARCHIVERS).allMatch(Process::isAlive); Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50)); } }
+    private static void awaitTime(Instant time) {
+        while (!reaches(time) || from.status().getReadersCount() < 2) {
+            assertThat(ARCHIVERS).allMatch(Process::isAlive);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
+    }
 
     private static boolean reaches(Instant time) {
         Run show = meander("archive", archive, "--show", "--json");

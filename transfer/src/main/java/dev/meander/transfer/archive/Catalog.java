@@ -179,9 +179,11 @@ public record Catalog(
         return withBases(List.copyOf(bases.subList(first, bases.size())));
     }
 
-    Catalog without(Base lost) { return withBases(bases.stream().filter(base -> !base.equals(lost)).toList()); }
+    Catalog without(Base lost) {
+        return withBases(bases.stream().filter(base -> !base.equals(lost)).toList());
+    }
 
-private Catalog withBases(List<Base> others) {
+    private Catalog withBases(List<Base> others) {
         return new Catalog(format, id, share, cluster, head, others, basesBegun, drops);
     }
 }

@@ -1,20 +1,18 @@
 package dev.meander.transfer.archive;
 
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.concurrent.ConcurrentSkipListSet;
-import dev.meander.transfer.backup.Restore;
-import dev.meander.client.Item;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
+import dev.meander.client.Item;
 import dev.meander.client.RecordPage;
 import dev.meander.protocol.HistoryRecord;
 import dev.meander.protocol.LayerNames;
 import dev.meander.protocol.NameSlices;
 import dev.meander.transfer.Row;
+import dev.meander.transfer.backup.Restore;
 import dev.meander.transfer.backup.Source;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +48,10 @@ public final class Moment implements Source, Closeable {
     private final Map<String, HistoryRecord> lastDrops = new HashMap<>();
     private final Set<String> leftOut = new ConcurrentSkipListSet<>();
 
-/** What a restore that was then under way had written of its progress. */
-private List<Item> ledgers = List.of();
+    /** What a restore that was then under way had written of its progress. */
+    private List<Item> ledgers = List.of();
 
-private @Nullable Buckets buckets;
+    private @Nullable Buckets buckets;
     private long clusterMillis = Long.MAX_VALUE;
 
     Moment(List<String> ids, List<Replay> replays, Instant time, @Nullable String layer, Path scratch) {
@@ -91,11 +91,14 @@ private @Nullable Buckets buckets;
         Buckets sorted = new Buckets(scratch, count, Runtime.getRuntime().maxMemory() / 4);
         buckets = sorted;
         byte[] only = layer == null ? null : LayerNames.prefix(layer);
-byte[] own = LayerNames.prefix(LayerNames.RESTORE);
-Survivors progress = new Survivors();
+        byte[] own = LayerNames.prefix(LayerNames.RESTORE);
+        Survivors progress = new Survivors();
         Consumer<HistoryRecord> sort = record -> {
-            if (record.isOfLayer(own)) { progress.add(record); return; }
-if (only != null && !record.isOfLayer(only)) {
+            if (record.isOfLayer(own)) {
+                progress.add(record);
+                return;
+            }
+            if (only != null && !record.isOfLayer(only)) {
                 return;
             }
             if (!record.isOfItem()) {
@@ -116,14 +119,23 @@ if (only != null && !record.isOfLayer(only)) {
             clusterMillis = Math.min(clusterMillis, replay.run(sort));
         }
         sorted.flush();
-ledgers = progress.puts().map(put -> RecordPage.item(put, clusterMillis)).toList();
-checkArgument(!wasClosed(layer), "at %s, %s was being restored, and had only a part of its items. Choose a time before or after that", time, layer == null ? "the cluster" : "the layer " + layer);
-}
+        ledgers =
+                progress.puts().map(put -> RecordPage.item(put, clusterMillis)).toList();
+        checkArgument(
+                !wasClosed(layer),
+                "at %s, %s was being restored, and had only a part of its items. Choose a time before or after that",
+                time,
+                layer == null ? "the cluster" : "the layer " + layer);
+    }
 
-private boolean wasClosed(@Nullable String name) { return !ledgers.isEmpty() && ledgers.stream().anyMatch(ledger -> Restore.closes(ledger, name)); }
+    private boolean wasClosed(@Nullable String name) {
+        return !ledgers.isEmpty() && ledgers.stream().anyMatch(ledger -> Restore.closes(ledger, name));
+    }
 
-/** Of the parts that have been read: the layers that were being restored at the time, and so had been shown to nobody. */
-public Set<String> leftOut() { return leftOut; }
+    /** Of the parts that have been read: the layers that were being restored at the time, and so had been shown to nobody. */
+    public Set<String> leftOut() {
+        return leftOut;
+    }
 
     @Override
     public void read(int part, Consumer<Row> sink) throws IOException {
@@ -134,7 +146,11 @@ public Set<String> leftOut() { return leftOut; }
             requireNonNull(buckets).read(bucket, items::add);
             for (HistoryRecord put : items.puts().toList()) {
                 Item item = RecordPage.item(put, clusterMillis);
-if (wasClosed(item.layer())) { leftOut.add(item.layer()); } else { sink.accept(Source.row(++line, item.layer(), item)); }
+                if (wasClosed(item.layer())) {
+                    leftOut.add(item.layer());
+                } else {
+                    sink.accept(Source.row(++line, item.layer(), item));
+                }
             }
         }
     }

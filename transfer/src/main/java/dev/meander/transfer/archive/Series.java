@@ -1,6 +1,5 @@
 package dev.meander.transfer.archive;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
@@ -27,6 +26,7 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -163,20 +163,25 @@ final class Series implements Closeable {
     }
 
     /** Of a series whose end is lost: the time up to which its last whole frames are complete, or 0. */
-long lastCompleteMillis(long end) throws IOException {
- AtomicLong millis = new AtomicLong();
- for (long start : starts().descendingSet()) {
-   try {
-     read(start, end, frame -> { millis.accumulateAndGet(frame.completeUntilMillis(), Math::max); return true; });
-   } catch (IllegalArgumentException lost) {
-     // The frames before it count.
-   }
-   if (millis.get() != 0) { break; }
- }
- return millis.get();
-}
+    long lastCompleteMillis(long end) throws IOException {
+        AtomicLong millis = new AtomicLong();
+        for (long start : starts().descendingSet()) {
+            try {
+                read(start, end, frame -> {
+                    millis.accumulateAndGet(frame.completeUntilMillis(), Math::max);
+                    return true;
+                });
+            } catch (IllegalArgumentException lost) {
+                // The frames before it count.
+            }
+            if (millis.get() != 0) {
+                break;
+            }
+        }
+        return millis.get();
+    }
 
-private byte[] readFrame(InputStream in, long start, long at) throws IOException {
+    private byte[] readFrame(InputStream in, long start, long at) throws IOException {
         byte[] header = in.readNBytes(Frame.HEADER_BYTES);
         if (header.length == 0) {
             throw new IllegalArgumentException(file(start) + " is cut short, or " + file(at) + " is missing");

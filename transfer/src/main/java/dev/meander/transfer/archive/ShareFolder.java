@@ -93,10 +93,13 @@ public final class ShareFolder implements Shelf, Closeable {
         deleteUnneeded();
         if (!series(Catalog.CHANGES).cutAt(catalog.head().bytes())) {
             cutShort.add(dir.resolve(Catalog.CHANGES).toString());
-commit(catalog.rewound(series(Catalog.CHANGES).lastCompleteMillis(catalog.head().bytes()))); }
+            commit(catalog.rewound(
+                    series(Catalog.CHANGES).lastCompleteMillis(catalog.head().bytes())));
+        }
         for (Base base : catalog.bases()) {
             if (!series(base.series()).cutAt(base.bytes())) {
-                cutShort.add(dir.resolve(base.series()).toString()); commit(catalog.without(base));
+                cutShort.add(dir.resolve(base.series()).toString());
+                commit(catalog.without(base));
             }
         }
     }

@@ -1,8 +1,8 @@
 package dev.meander.transfer.backup;
 
-import com.google.common.hash.Hashing;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which parts of which backup a cluster has been given. It is one item in that cluster, there from before the first
@@ -47,7 +48,7 @@ final class Ledger {
     private static final String LASTING_FIELD = "lasting";
 
     /** Only in the restore of one layer: a hash of its name, which may be too long for a field. */
-private static final String LAYER_FIELD = "layer";
+    private static final String LAYER_FIELD = "layer";
 
     /** The source's time, in milliseconds, if it has one. */
     private static final String TIME_FIELD = "as_of";
@@ -68,7 +69,9 @@ private static final String LAYER_FIELD = "layer";
         this.backup = source.id();
         this.layer = source instanceof OneLayer one ? one.into() : "";
         description.put(BACKUP_FIELD, backup);
-        if (!layer.isEmpty()) { description.put(LAYER_FIELD, hashOf(layer)); }
+        if (!layer.isEmpty()) {
+            description.put(LAYER_FIELD, hashOf(layer));
+        }
         source.time().ifPresent(time -> description.put(TIME_FIELD, time.toEpochMilli()));
     }
 
@@ -82,14 +85,18 @@ private static final String LAYER_FIELD = "layer";
     }
 
     /** Whether this item of its layer says that the other layer may be loaded only in part. Null stands for all layers. */
-static boolean closes(Item ledger, @Nullable String layer) {
- Object only = ledger.fields().get(LAYER_FIELD);
- return ledger.id().equals(ID) && !ledger.fields().containsKey(CLAIM_FIELD) && (only == null || (layer != null && only.equals(hashOf(layer))));
-}
+    static boolean closes(Item ledger, @Nullable String layer) {
+        Object only = ledger.fields().get(LAYER_FIELD);
+        return ledger.id().equals(ID)
+                && !ledger.fields().containsKey(CLAIM_FIELD)
+                && (only == null || (layer != null && only.equals(hashOf(layer))));
+    }
 
-private static String hashOf(String layer) { return Hashing.farmHashFingerprint64().hashString(layer, UTF_8).toString(); }
+    private static String hashOf(String layer) {
+        return Hashing.farmHashFingerprint64().hashString(layer, UTF_8).toString();
+    }
 
-/** Fails as {@link #open} would just now, but changes nothing. */
+    /** Fails as {@link #open} would just now, but changes nothing. */
     void probe() {
         int version = layer.isEmpty() ? 0 : client.status().getClusterVersion();
         if (version != 0 && version < Protocol.SINCE_0_7) {
@@ -164,9 +171,7 @@ private static String hashOf(String layer) { return Hashing.farmHashFingerprint6
     /** 0.4.0 and 0.5.0 gave a claim its number before they closed the cluster, and may have got no further. */
     private static boolean isClaim(MeanderClient client, Item ledger) {
         return ledger.fields().containsKey(CLAIM_FIELD)
-                || (number(ledger) != 0
-                        && !ledger.fields().containsKey(LAYER_FIELD)
-                        && isOpen(client, LAYER));
+                || (number(ledger) != 0 && !ledger.fields().containsKey(LAYER_FIELD) && isOpen(client, LAYER));
     }
 
     private static boolean isOpen(MeanderClient client, String layer) {

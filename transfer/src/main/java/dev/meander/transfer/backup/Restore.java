@@ -1,8 +1,7 @@
 package dev.meander.transfer.backup;
 
-import org.jspecify.annotations.Nullable;
-import dev.meander.client.Item;
 import dev.meander.client.ErrorCode;
+import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.MeanderException;
 import dev.meander.client.Outcome;
@@ -22,6 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads a source into an empty cluster, or {@link OneLayer} into an empty layer, or the parts that the cluster's {@link Ledger} still lacks. */
 public final class Restore {
@@ -44,9 +44,11 @@ public final class Restore {
     }
 
     /** Whether this item of the restores' own layer says that the other was loaded only in part. Null stands for all layers. */
-public static boolean closes(Item ledger, @Nullable String layer) { return Ledger.closes(ledger, layer); }
+    public static boolean closes(Item ledger, @Nullable String layer) {
+        return Ledger.closes(ledger, layer);
+    }
 
-/** The time that an unfinished restore from an archive is of. */
+    /** The time that an unfinished restore from an archive is of. */
     public static Optional<Instant> timeUnderWay(MeanderClient client) {
         return Ledger.timeUnderWay(client);
     }

@@ -94,18 +94,18 @@ class ArchiveFilesTest {
         try (ShareFolder folder = Archive.write(dir, Share.WHOLE)) {
             assertThat(folder.cutShort()).hasSize(1);
         }
-assertThat(new Archive(dir).latest()).isEqualTo(Instant.ofEpochMilli(2000));
+        assertThat(new Archive(dir).latest()).isEqualTo(Instant.ofEpochMilli(2000));
     }
 
     @Test
-void aBaseThatIsFoundCutShortServesNoTime() throws IOException {
- Files.write(files(dir.resolve("base-1")).getLast(), new byte[9]);
- Archive.write(dir, Share.WHOLE).close();
+    void aBaseThatIsFoundCutShortServesNoTime() throws IOException {
+        Files.write(files(dir.resolve("base-1")).getLast(), new byte[9]);
+        Archive.write(dir, Share.WHOLE).close();
 
- assertThat(new Archive(dir).periods()).isEmpty();
-}
+        assertThat(new Archive(dir).periods()).isEmpty();
+    }
 
-@Test
+    @Test
     void whatACrashLeavesAfterTheLastCommitIsUndone() throws IOException {
         Files.write(files(dir.resolve(Catalog.CHANGES)).getLast(), new byte[99], APPEND);
         Files.write(Files.createDirectory(dir.resolve("base-2")).resolve("0".repeat(18)), new byte[9]);
