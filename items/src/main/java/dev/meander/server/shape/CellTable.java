@@ -1,7 +1,6 @@
 package dev.meander.server.shape;
 
 import java.util.Arrays;
-import java.util.Set;
 
 /**
  * The tiles of a range's pieces, by the id of their cell. A lookup is nearly all misses of the cache. With open addressing an empty cell
@@ -33,18 +32,39 @@ final class CellTable {
         }
     }
 
-    /** Takes these pieces' tiles out of the cell, and says how many they were. */
-    int remove(long cell, Set<Piece> pieces) {
+    /** Takes the tiles of leaving pieces out of the cell. */
+    void remove(long cell) {
         Piece.Tile[] before = get(cell);
-        Piece.Tile[] after = Arrays.stream(before)
-                .filter(tile -> !pieces.contains(tile.piece()))
-                .toArray(Piece.Tile[]::new);
+        Piece.Tile[] after = staying(before);
         if (after.length > 0) {
             put(cell, after);
         } else if (before.length > 0) {
             free(slotOf(cell));
         }
-        return before.length - after.length;
+    }
+
+    /** The same for all cells. */
+    void sweep() {
+        for (int slot = 0; slot < cells.length; slot++) {
+            if (cells[slot] != 0) {
+                tiles[slot] = staying(tiles[slot]);
+                if (tiles[slot].length == 0) {
+                    take(slot);
+                }
+            }
+        }
+        resize(Math.max(LEAST_SLOTS, 4 * Integer.highestOneBit(size)));
+    }
+
+    private static Piece.Tile[] staying(Piece.Tile[] all) {
+        Piece.Tile[] staying = new Piece.Tile[all.length];
+        int count = 0;
+        for (Piece.Tile tile : all) {
+            if (!tile.piece().isLeaving) {
+                staying[count++] = tile;
+            }
+        }
+        return count == all.length ? all : Arrays.copyOf(staying, count);
     }
 
     private void put(long cell, Piece.Tile[] all) {

@@ -62,6 +62,9 @@ public final class Piece {
 
     final long mark;
 
+    /** Only within {@link PieceTable#removeAll}. */
+    boolean isLeaving;
+
     Piece(ItemName name, long version, long from, long to, byte[] row, @Nullable Tiling tiling, long mark) {
         this.name = name;
         this.layer = LAYERS.intern(ItemName.layerOf(name.toWire()));

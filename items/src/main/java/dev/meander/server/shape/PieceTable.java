@@ -55,8 +55,9 @@ public final class PieceTable {
         }
     }
 
-    /** Together, since thousands may share a cell. */
+    /** Together, since thousands may share a cell. For a split or a drop, one pass over all cells is cheapest. */
     void removeAll(List<Piece> pieces) {
+        boolean sweeps = pieces.size() > byName.size() / 8;
         Set<Long> cells = new HashSet<>();
         for (Piece piece : pieces) {
             List<Piece> ofName = requireNonNull(byName.get(piece.name));
@@ -64,14 +65,24 @@ public final class PieceTable {
             if (ofName.isEmpty()) {
                 byName.remove(piece.name);
             }
-            tombstones.remove(piece);
             memoryBytes -= piece.memoryBytes();
-            for (int i = 0; piece.tiling != null && i < piece.tiling.size(); i++) {
-                cells.add(piece.tiling.cell(i));
+            piece.isLeaving = true;
+            if (piece.tiling == null) {
+                tombstones.remove(piece);
+                continue;
+            }
+            for (int i = 0; i < piece.tiling.size(); i++) {
+                count(piece.tiling.cell(i), -1);
+                if (!sweeps) {
+                    cells.add(piece.tiling.cell(i));
+                }
             }
         }
-        Set<Piece> gone = new HashSet<>(pieces);
-        cells.forEach(cell -> count(cell, -byCell.remove(cell, gone)));
+        if (sweeps) {
+            byCell.sweep();
+        }
+        cells.forEach(byCell::remove);
+        pieces.forEach(piece -> piece.isLeaving = false);
     }
 
     private void count(long cell, int tiles) {

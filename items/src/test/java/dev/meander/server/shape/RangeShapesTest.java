@@ -134,6 +134,10 @@ class RangeShapesTest {
                 stored.remove(zone);
                 put(new Piece(name, version, 0, END, new byte[0], null, 0), 0);
             }
+            if (version % 300 == 0) {
+                range.erase("zones", version, false, changes);
+                stored.clear();
+            }
             for (int east = 0; east < 50; east++) {
                 assertThat(versionsAt(range, new Position(1.5, east + 0.5)))
                         .hasSize((stored.contains(2 * east) ? 1 : 0) + (stored.contains(2 * east + 1) ? 1 : 0));
