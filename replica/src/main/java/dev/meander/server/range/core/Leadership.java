@@ -302,9 +302,12 @@ public final class Leadership {
 
     /** Hands leadership to the given node or, for 0, to the best other voter. False if there is none. */
     boolean handOver(long node) {
-        // A successor would begin the wait for that reader's lease all over again.
-        return (!hasDepartingReader() || peers.shouldHandOver())
-                && handOver(node, replica.descriptor().getLeaving());
+        return !waitsForReader() && handOver(node, replica.descriptor().getLeaving());
+    }
+
+    /** A successor would begin the wait for that reader's lease all over again. */
+    private boolean waitsForReader() {
+        return hasDepartingReader() && !peers.shouldHandOver();
     }
 
     private boolean handOver(long node, long passedOver) {
@@ -482,8 +485,9 @@ public final class Leadership {
         handOverIfOrdered(nowNanos);
         if (replica.pairGate.shouldHandOver()) {
             // Behind a write that cannot commit, no reader can be dropped, and no move can end or be called off.
-            // So this waits for no reader, and even a leaving voter will do.
-            var _ = handOver(0, replica.descriptor().getLeaving()) || handOver(0, 0);
+            // So this waits for a silent reader only at first, and even a leaving voter will do.
+            var _ = (replica.pairGate.hasLongBeenShut() || !waitsForReader())
+                    && (handOver(0, replica.descriptor().getLeaving()) || handOver(0, 0));
         } else if (peers.shouldHandOver()) {
             giveUpLead();
         } else if (mayRebalance()) {
