@@ -111,11 +111,15 @@ final class Inbox implements Frames.Reader {
 
     @Override
     public void message(Message message) {
-        for (int i = 0; i < message.entries.size(); i++) {
-            rollback.hear(message.entries.get(i).hearsay);
-        }
+        hear(message);
         if (rollback.confirmed()) {
             deliver(message);
+        }
+    }
+
+    private void hear(Message message) {
+        for (int i = 0; i < message.entries.size(); i++) {
+            rollback.hear(message.entries.get(i).hearsay);
         }
     }
 
@@ -129,7 +133,7 @@ final class Inbox implements Frames.Reader {
 
     @Override
     public void record(boolean ground, long number, Message append, ByteString logged) {
-        rollback.hear(append.entries.getFirst().hearsay);
+        hear(append);
         if (rollback.confirmed()) {
             Replica replica = table.get(append.range);
             if (replica == null

@@ -77,7 +77,7 @@ class FramesTest {
 
     private List<Object> writeCount(ByteSink frame) {
         boolean ground = random.nextBoolean();
-        Stream.Count count = Stream.Count.values()[random.nextInt(3)];
+        Stream.Count count = List.of(Stream.Count.values()).get(random.nextInt(3));
         long first = random.nextLong();
         int records = random.nextInt(1, 1000);
         Frames.writeCount(ground, count, first, records, frame);
