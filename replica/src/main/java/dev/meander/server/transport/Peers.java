@@ -236,6 +236,12 @@ public final class Peers {
         return peer != null && peer.isOverdue(ticks);
     }
 
+    /** For how long it has owed a sign of life. */
+    public long silentTicks(long node) {
+        Peer peer = peers.get(node);
+        return peer == null ? 0 : peer.silentTicks(ticks);
+    }
+
     public boolean isStopping(long node) {
         Peer peer = peers.get(node);
         return node == services.node() ? stopping : peer != null && peer.stopping;

@@ -51,6 +51,9 @@ public final class Leadership {
     /** Time for callers to find a new leader and be answered, before an order makes it hand over again. */
     private static final long MIN_TENURE_NANOS = 250_000_000;
 
+    /** Two servers that are cut off together answer queries until they hand over, and a client takes some seconds to find its way to them. */
+    private static final int LONG_SILENCE_TICKS = 35;
+
     /** Some 40,000 notes. */
     private static final long MAX_MERGED_NOTE_BYTES = 4 << 20;
 
@@ -364,6 +367,11 @@ public final class Leadership {
                 : raft.match(voter) > raft.match(other);
     }
 
+    private boolean hasLongSilentReader() {
+        return replica.descriptor().getReadersList().stream()
+                .anyMatch(reader -> peers.silentTicks(Ids.nodeOf(reader)) > LONG_SILENCE_TICKS);
+    }
+
     /** One whose lease is being waited out, as its server is silent or about to stop. */
     private boolean hasDepartingReader() {
         return replica.descriptor().getReadersList().stream()
@@ -486,7 +494,7 @@ public final class Leadership {
         if (replica.pairGate.shouldHandOver()) {
             // Behind a write that cannot commit, no reader can be dropped, and no move can end or be called off.
             // So this waits for a silent reader only at first, and even a leaving voter will do.
-            var _ = (replica.pairGate.hasLongBeenShut() || !waitsForReader())
+            var _ = (hasLongSilentReader() || !waitsForReader())
                     && (handOver(0, replica.descriptor().getLeaving()) || handOver(0, 0));
         } else if (peers.shouldHandOver()) {
             giveUpLead();

@@ -162,11 +162,6 @@ public final class PairGate implements CommitGate {
         closedTicks = overdue > passed() ? closedTicks + 1 : 0;
     }
 
-    /** Two that are cut off together answer queries until they hand over, and a client takes some seconds to find its way to them. */
-    boolean hasLongBeenShut() {
-        return closedTicks > 2 * HAND_OVER_TICKS;
-    }
-
     /** A successor answers no query until it has committed these writes, so it must stand a better chance. */
     boolean shouldHandOver() {
         return closedTicks > 0 && (closedTicks - 1) % HAND_OVER_TICKS == 0 && !host.reachesRecorders();
