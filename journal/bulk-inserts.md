@@ -193,3 +193,40 @@ A loop's profile, on three busy cores with the helper threads of a large machine
 | All else, of which no part has over 3% | 21% |
 
 Removing any one of these gains an eighth at most, which is about the spread between runs. A million a second needs rows that never pass a loop, which is the [staged runs](#staged-runs-or-the-log), and a parser on several threads. Neither is built.
+
+## Taking more off the loop
+
+| Change | Share of the loop's CPU in a profile before it |
+|---|---|
+| The buffers of frames and log batches were dropped after each large use, and grown again by doubling. They are now kept while they are needed. | 7% |
+| A ground range that is filled on the disk is applied while the loop goes on. The loop used to help and then wait. | 6%, and the waiting |
+| Large batches of changed rows join the checkpoint without a copy | 2% |
+
+They were not timed one by one. 4 million rows into three servers on 32 cores, in turns, with all other changes since 0.6.0 too. The host withheld much time from most runs, and only the second of 0f0c5967 was undisturbed.
+
+| | Thousands of rows a second | One loop, s | Withheld in the whole run, s |
+|---|---|---|---|
+| 0.6.0 | 223, 236, 332 | 12.1, 11.9, 9.8 | 93, 70, 16 |
+| 0f0c5967 | 247, 412, 342 | 11.4, 7.7, 9.2 | 95, 0, 37 |
+
+That is a tenth at best, and **these runs do not prove it.** A server writes 1,000 bytes for a row, so three on one disk of 1.7 GB/s cannot pass 570,000 a second. A home's leader still waits for its own inserts.
+
+## One slow server held back all
+
+On [24 machines](where-the-time-goes.md) an import took ten times its limit, with nothing near full, and three servers had lost half their cores to their hosts. Importers wait for their slowest server. We guessed that
+it counted as starved, which cut its rate by 30% at every tick, to the least within 0.2 s.
+
+Three servers of two cores each imported 3 million rows, with one of them hindered. Seconds, in turns:
+
+| One server | Before | A starved one halves its rate, and no more | And a pause counts only from 150 ms |
+|---|---|---|---|
+| Shares its cores with twelve busy loops, for 3 s in every 6 | 31, 50 | 33, 31 | |
+| Is stopped for 25 ms in every 50 | 31 | 27 | |
+| Is stopped for 60 ms in every 120 | **Over 70** | **Over 70** | 36, 36 |
+
+**The guess was half right.** A server whose host stops it is late between its passes, and so is never taken for starved. It was the plain limit of 50 ms that cut its rate, eight times a second, though importing less could not cure that.
+Without callers, the rate now falls only if the loop has itself worked for 50 ms, or is 150 ms late. With callers nothing has changed.
+
+Which of the two held back the 24 machines is not known, and this has not run on them.
+
+Beside 2,850 calls a second on eight cores, with helper threads, 1.5 million rows took 16.7 s, and 18.5 on 0.6.0. Query p99 was 9.2 ms against 9.8, in one run each. No call failed, and all rows were there after all servers had been killed.

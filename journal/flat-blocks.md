@@ -63,6 +63,17 @@ every near edge share their answer, so one of them is tested, and only the point
 
 **A far search** took an arcsine for each box. Any beginning of its series is a lower bound, which is all that a box needs.
 
+**Large answers without values are still dearer than in 0.6.0, where ids are short.** A row takes 41 bytes, not 25, and three quarters of the server's time goes with the bytes: copying, the checksum and the kernel.
+Pages play no part any more. These are a whole server's µs, by `bench peers --peers none`, in turns on disturbed machines:
+
+| Results | 0.6.0 | Now |
+|---|---|---|
+| 10; 100, one run | 14; 18 | 13; 18 |
+| 1,000 | 38, 129, 60, 96 | 47, 80, 63, 105 |
+| 10,000 | 261, 537, 291, 435 | **451, 461, 420, 632** |
+
+Only a denser row in such replies would mend that, at the price of a second format and a loop over the rows. It was not built.
+
 ## Appending lost
 
 The first version (8c3bd9c2) appended a put's row, closed a removed row's slot, and laid the block out anew when its room ran out. The model does the same with a bit for each live row.

@@ -46,7 +46,17 @@ the collector 1, and merges 0.7 to 1.1. The cores are full from the second secon
 
 Merges first waited only on a server whose data fits in memory, and that changed nothing. We think that the first estimate, before any range is loaded, said that it does not fit.
 
-G1, which has huge pages from the start, took 7.8 s, and a heap that is whole from the start 7.2, against 5.8 to 6.3. Each is one run.
+One server with 15 million items and UUIDs, on three cores of a machine of 32, with `-Xmx5900m`. Each start had a fresh copy of a folder that 0.6.0 had just imported, in the page cache. The builds took turns, and the host
+withheld much time from all but the second run of 0f0c5967.
+
+| | Ready after, s | CPU, s | Live heap, bytes an item |
+|---|---|---|---|
+| 0.6.0 | 17.2, 13.4, 9.4 | 46, 35, 25 | 234 to 235 |
+| 0f0c5967 | 8.1, 6.6, 8.4 | 20, 16, 21 | 247.5 |
+
+So the target of well under 8 s is met only on an undisturbed machine.
+
+With 8 million items, G1, which has huge pages from the start, took 7.8 s, and a heap that is whole from the start 7.2, against 5.8 to 6.3. Each is one run.
 
 ## Blocks on the disk
 
