@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.meander.server.config.Settings;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -35,6 +36,9 @@ final class HugePages {
 
     private static final Path MAPS = Path.of("/proc/self/maps");
     private static final long PAGE_BYTES = 2 << 20;
+    private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final int MADV_COLLAPSE = 25;
 
     /** After so many refusals in a row, the kernel either cannot or has no huge page to spare. */
@@ -49,6 +53,9 @@ final class HugePages {
     private static final Duration PAUSE_AFTER_REFUSALS = Duration.ofMinutes(10);
 
     private final MethodHandle madvise;
+
+    /** The address of room for one huge page, which nothing else uses. */
+    private final long scratch = Arena.global().allocate(PAGE_BYTES, PAGE_BYTES).address();
 
     /** The addresses of the heap's pages that are huge. */
     private final Set<Long> done = new HashSet<>();
@@ -95,7 +102,8 @@ final class HugePages {
                 continue;
             }
             long began = System.nanoTime();
-            if ((int) madvise.invokeExact(page, PAGE_BYTES, MADV_COLLAPSE) == 0) {
+            warmNextPage();
+            if (advise(page, MADV_COLLAPSE)) {
                 done.add(page);
                 refusals = 0;
             } else if (++refusals == MOST_REFUSALS) {
@@ -104,6 +112,20 @@ final class HugePages {
             Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(rests * (System.nanoTime() - began)));
         }
         return true;
+    }
+
+    /**
+     * Touches a huge page and frees it, which makes it the kernel's next. A virtual machine's host may take 5 ms to supply a
+     * page at its first touch, and in the middle of a copy the server's threads would wait for that.
+     */
+    private void warmNextPage() throws Throwable {
+        for (int advice : new int[] {MADV_HUGEPAGE, MADV_POPULATE_WRITE, MADV_DONTNEED}) {
+            var _ = advise(scratch, advice);
+        }
+    }
+
+    private boolean advise(long page, int advice) throws Throwable {
+        return (int) madvise.invokeExact(page, PAGE_BYTES, advice) == 0;
     }
 
     /** None under any other collector. */
