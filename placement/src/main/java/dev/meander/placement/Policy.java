@@ -70,7 +70,16 @@ public record Policy(
     }
 
     private Policy withLimits(double writes, double readMicros) {
-        return new Policy(maxItems, maxBytes, writes, readMicros, minReplicas, busyMicros, repairMillis, zoneRepairMillis, mergeMillis);
+        return new Policy(
+                maxItems,
+                maxBytes,
+                writes,
+                readMicros,
+                minReplicas,
+                busyMicros,
+                repairMillis,
+                zoneRepairMillis,
+                mergeMillis);
     }
 
     /** An estimate of the share of a server that one replica with this traffic takes. Only searches use several cores. */
@@ -89,7 +98,8 @@ public record Policy(
 
     /** Load as a share of the load at which the range's leader splits it. */
     public double heatOnLeader(RangeLoad load) {
-        return withLimits(Math.max(hotWrites, load.getHotWrites()), hotReadMicros).heat(load);
+        return withLimits(Math.max(hotWrites, load.getHotWrites()), hotReadMicros)
+                .heat(load);
     }
 
     /** The same with the configured limit of writes, so that the pieces of a crowd stay warm wherever they are. */

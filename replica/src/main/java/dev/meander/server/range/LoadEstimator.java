@@ -114,7 +114,10 @@ public final class LoadEstimator {
 
     public void setCores(double cores) {
         this.cores = cores;
-        policy = services.settings().placement().onCores(cores).onMachine(services.loop().machineCores());
+        policy = services.settings()
+                .placement()
+                .onCores(cores)
+                .onMachine(services.loop().machineCores());
     }
 
     /** Whether a backlog of writes may come from a failure, or from loading an import's ranges, and so will pass. */

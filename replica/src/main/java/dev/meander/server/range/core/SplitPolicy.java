@@ -126,7 +126,8 @@ public final class SplitPolicy {
         load.setWrites((float) writes.perSecond())
                 .setReadMicros((float) readMicros)
                 .setRepeatedMicros((float) repeated(readMicros))
-                .setHotReadMicros((float) range.policy().hotReadMicros()).setHotWrites((float) range.policy().hotWrites())
+                .setHotReadMicros((float) range.policy().hotReadMicros())
+                .setHotWrites((float) range.policy().hotWrites())
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
     }
 
