@@ -74,6 +74,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | Entry | Verdict |
 |---|---|
 | [A window in front of every attempt](client-windows.md) | Windows that follow the server's own wait replace six budgets. Simulated goodput at three times capacity went from none to all. On real cores, writes then crowd out queries. |
+| [Why calls went on failing after a pause](back-within-seconds.md) | Servers held their own pause against each other, and clients' shedding kept itself going. No compiler flag shortens a restart, and JDK 25's cache keeps no profiles under ZGC. |
 | [Slow ground](slow-ground.md) | A slow range costs only its own writers: without a majority it is sent 79 requests, not 1,117. [Admission](admission.md) replaced its rules for refusing. |
 | [Write windows](write-windows.md) | A window for each link, and resends earned by saves: refusals fell tenfold on real processes, but no more was saved. [One retry budget](hedging-on-silence.md#one-retry-budget-one-failure-detector) replaced the rule for resends. |
 | [The gate](gate.md) | Peers first, and one fair queue for clients' requests, which are refused unparsed. Limits for a grant share one balance. |

@@ -10,7 +10,8 @@
  *       late in the last 10 s ({@code Peer}). Another follower grants its vote after only 0.7 s of silence, since it
  *       may have heard the leader up to 0.3 s later.
  *   <li><b>The follower's own loop stalls.</b> Silence is counted in ticks, and a stall counts as one tick. So the
- *       follower does not blame its leader.
+ *       follower does not blame its leader. Nor does a leader blame its readers, or a home its ground: their patience runs
+ *       from the end of the stall ({@code Peers.wokeNanos}).
  *   <li><b>A reader dies, be it leader or follower.</b> With the default settings, writes wait about 1.45 s, since its
  *       leases must run out. It stays on the list of readers for 2.1 s, in case it is only late.
  *   <li><b>A server gets too little processor time.</b> It is a <em>straggler</em> if its loop has work and no

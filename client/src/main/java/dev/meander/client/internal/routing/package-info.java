@@ -23,7 +23,8 @@
  *   <li>An attempt that takes long while its server is in time stops counting. Otherwise one range that waits for a
  *       leader would fill the window of its server's other ranges.
  *   <li>Calls without room wait ({@code Backlog}, and the lanes of writes), so a burst or a short failure refuses none.
- *       Only a backlog that stands for seconds is shed ({@code OverloadDetector}).
+ *       Only a backlog that stands for seconds is shed ({@code OverloadDetector}), and only while much of the load must be.
+ *       Windows are stricter meanwhile, so a trickle of shed calls would otherwise keep itself going.
  * </ol>
  *
  * <p><em>Being late is not being broken.</em> A hedge or a relay goes only to a server that has been prompt, and spare pings
