@@ -59,6 +59,20 @@ The same for writes changed nothing there (214 and 215 ms), since they no longer
 
 A backlog at servers that say they are loading or cold is also no longer taken for an overload. Those calls wait out their timeouts.
 
+## On an idle machine, 24 servers still miss
+
+[The performance page](../docs/performance.md#overload-pauses-and-restarts) has the table. Three servers of one core failed calls for 1 s after a pause, and for 1 s after four times their capacity. **The 24 of half a core missed every target.**
+
+They failed 257,000 and 354,000 calls in the 13 s after a pause, where [the earlier build](client-windows.md#24-servers-in-turns-with-060) had failed 68,000 to 158,000 in 25 s. The runs are not alike. That script gave the servers about three minutes before the pause, with gaps in which the
+compilers had all the cores. This one gives them 60 to 90 s and no gap, and they carried 56,000 a second in the overload where they had carried 72,000. So we think that they were simply offered all that they could carry. **But a loss from these changes, or from others since, has not been ruled out.**
+The six servers above, which recovered, had 2,500 calls a second for each core. These had 4,300.
+
+After a restart, the last of the 24 was ready at 52 and 50 s, which is when the load's last calls had timed out. The earlier runs' 36 s was the end of their load too. **So under that load they do not get ready at all,** or not within 49 s. A tenth of the calls succeeded from about second 32.
+
+In the second restart the client also narrowed its window at each empty reply of a cold server, and used no cold server as a relay. It failed 1,909,000 calls against 1,943,000, so that was not kept.
+
+In the dense scene, 26,000 of 58,000 failed calls were given up before any server answered. Another 16,600 were refused by the client itself, whose 16,384 reads in progress are under 4 s of that load.
+
 ## The restart is processor time
 
 Three servers on a core each, with 1.5 million items and 10,000 calls a second. Shares of their first 14 s:
@@ -95,3 +109,17 @@ A cache that was made under G1 is refused under ZGC. An empty server is ready af
 
 Nothing was kept. No flag is outside the noise. The cache that we could have is inside it too, and needs a training run on each machine. The full cache would save a third, but costs the collector that gives the best query p99, and the vector kernels.
 Its gain is from linked classes and not from profiles, and the rows without the module were also spared the race of the kernels. Look again when a JDK has both the cache for any collector and a finished Vector API.
+
+## The other known issues
+
+| Issue | What was tried |
+|---|---|
+| Writes are refused after a pause of 2 s | Ended. The simulated run of 12 servers and 200 clients that failed 6 writes fails none. |
+| Writes wait up to 6 s as an overload begins | Single writes were made to wait for room before they are logged, as those of batches do. `GoodputScenarioTest` then failed 3 of 10 runs with other seeds, against 1 of 10 without. Not kept. A home cannot tell the start of an overload from a dead reader of the ground, so the ground must say which it is. |
+| Clients of 0.6.0 | Nothing was built. At four times capacity, 48 of them left 600 queries a second. The gate refuses a request for nearly what it costs to answer, so it must stop reading such a link. |
+| Writes crowd out queries on one core | Nothing was built. A share for writes in the client would refuse writes wherever the loop has a core of its own, so the rule belongs in the server. |
+| A restart of full servers; a zone lost beside starved ones; a surge onto starved hosts; gossip after an overload | Their tests still fail with these changes. Nothing else was tried. |
+
+`StormScenarioTest` had held for about half of its seeds. It now held for 11 of 11 others. We did not find which change did that.
+
+`ExtraRequests`, `HedgeBudget`, `LineLimit` and the paces of homes remain. No failure above traced to them, and no attempt was made to do without them. Recalls and new leases also still go by a fixed silence.
