@@ -111,7 +111,7 @@ final class CellTable {
     private int slotOf(long cell) {
         // An id ends in zeros, which would waste the multiplier's high bits.
         long bits = cell >>> Long.numberOfTrailingZeros(cell);
-        int slot = (int) (bits * 0x9E3779B97F4A7C15L >>> Long.numberOfLeadingZeros(cells.length - 1L));
+        int slot = (int) ((bits * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(cells.length - 1L));
         while (cells[slot] != cell && cells[slot] != 0) {
             slot = (slot + 1) & (cells.length - 1);
         }

@@ -88,7 +88,7 @@ public final class PieceTable {
     private void count(long cell, int tiles) {
         int level = Tiling.levelOf(cell);
         tilesByLevel[level] += tiles;
-        levels = tilesByLevel[level] == 0 ? levels & ~(1 << level) : levels | 1 << level;
+        levels = tilesByLevel[level] == 0 ? levels & ~(1 << level) : levels | (1 << level);
     }
 
     /** A copy. */
