@@ -31,11 +31,7 @@ final class Meander implements Contender {
 
     Meander(Programs programs, Places places) throws IOException {
         this.places = places;
-        cluster = LocalCluster.create(programs.dir.resolve("meander"), 3, Map.of());
-        cluster.names().forEach(name -> cluster.prefix(name, programs.pin));
-        cluster.prefix(LocalCluster.GATEWAY, programs.pin);
-        programs.onClose(cluster::kill);
-        cluster.start();
+        cluster = start(programs);
         while (clients.size() < Trial.PIPELINES) {
             clients.add(cluster.connect());
             programs.onClose(clients.getLast()::close);
@@ -50,6 +46,15 @@ final class Meander implements Contender {
                 }
             }
         }
+    }
+
+    static LocalCluster start(Programs programs) throws IOException {
+        LocalCluster cluster = LocalCluster.create(programs.dir.resolve("meander"), 3, Map.of());
+        cluster.names().forEach(name -> cluster.prefix(name, programs.pin));
+        cluster.prefix(LocalCluster.GATEWAY, programs.pin);
+        programs.onClose(cluster::kill);
+        cluster.start();
+        return cluster;
     }
 
     @Override

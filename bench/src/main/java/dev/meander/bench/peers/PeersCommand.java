@@ -37,6 +37,7 @@ public final class PeersCommand implements Callable<Integer> {
     private static final int MOVE_DEPTH = 1000;
     private static final int NEAREST = 20;
     private static final int HTTP_RESULTS = 100;
+    private static final int MIX_SEED = 77;
 
     enum Peer {
         redis,
@@ -48,6 +49,16 @@ public final class PeersCommand implements Callable<Integer> {
 
     @Option(names = "--peers", split = ",", paramLabel = "PEER", description = "Or none. Default: redis,postgis.")
     private List<Peer> peers = List.of(Peer.redis, Peer.postgis);
+
+    @Option(names = "--mix", description = "Find each system's ceiling on the peak mix, in place of the trials.")
+    private boolean mix;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description =
+                    "With --mix: Redis's shards, and half of PostGIS's readers. Give the servers' cores. Default: 4.")
+    private int shards = 4;
 
     @Option(names = "--trials", paramLabel = "REGEX", description = "Only those so named, such as circle-10+.")
     private Pattern trials = Pattern.compile(".*");
@@ -85,14 +96,52 @@ public final class PeersCommand implements Callable<Integer> {
     private final List<String> wrong = new ArrayList<>();
 
     @Override
-    public Integer call() throws IOException, SQLException {
+    public Integer call() throws IOException, SQLException, InterruptedException {
         checkArgument(items >= 50_000 && items <= 20_000_000, "--items must be from 50000 to 20000000");
         checkArgument(seconds >= 0.1 && seconds <= 600, "--duration must be from 0.1 to 600");
         checkArgument(rounds >= 1 && rounds <= 100, "--rounds must be from 1 to 100");
+        checkArgument(shards >= 1 && shards <= 256, "--shards must be from 1 to 256");
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put(mix ? "mix" : "trials", mix ? compareMix() : compareTrials());
+        figures.put("wrong", wrong.size());
+        figures.put("problems", wrong.stream().limit(10).toList());
+        output.print(figures);
+        return wrong.isEmpty() ? 0 : 1;
+    }
+
+    private Programs newPrograms() throws IOException {
+        return new Programs(dir.toAbsolutePath(), cores == null ? List.of() : List.of("taskset", "-c", cores));
+    }
+
+    /** One system runs at a time. A peer's wrong answers are among its figures: Redis misses items that move between keys. */
+    private List<Map<String, Object>> compareMix() throws IOException, SQLException, InterruptedException {
+        World world = new World(MIX_SEED, items);
+        MixComparison comparison = new MixComparison(world, Math.max(1, seconds), output::progress);
+        output.progress("Loading %,d items into each system in its turn".formatted(items));
+        try (Programs programs = newPrograms()) {
+            wrong.addAll(comparison.measure("meander", new MeanderStore(programs, world)));
+        }
+        if (peers.contains(Peer.redis)) {
+            try (Programs programs = newPrograms()) {
+                MixStore store = new RedisStore(programs, redisServer, shards, world);
+                comparison.measure(Redis.nameOf(redisServer), store).stream()
+                        .limit(1)
+                        .forEach(output::progress);
+            }
+        }
+        if (peers.contains(Peer.postgis)) {
+            try (Programs programs = newPrograms()) {
+                MixStore store = new PostgisStore(programs, postgresBin.toAbsolutePath(), 2 * shards, world);
+                comparison.measure("postgis", store).stream().limit(1).forEach(output::progress);
+            }
+        }
+        return comparison.rows;
+    }
+
+    private List<Map<String, Object>> compareTrials() throws IOException, SQLException {
         Places places = new Places(items, values);
         List<Map<String, Object>> rows = new ArrayList<>();
-        try (Programs programs =
-                new Programs(dir.toAbsolutePath(), cores == null ? List.of() : List.of("taskset", "-c", cores))) {
+        try (Programs programs = newPrograms()) {
             output.progress("Starting the servers, and loading %,d items into each".formatted(items));
             List<Contender> all = new ArrayList<>();
             if (peers.contains(Peer.redis)) {
@@ -107,12 +156,7 @@ public final class PeersCommand implements Callable<Integer> {
             // Last, because the queries are checked against the data as it was loaded.
             rows.addAll(measure(moves(all), places));
         }
-        Map<String, Object> figures = new LinkedHashMap<>();
-        figures.put("trials", rows);
-        figures.put("wrong", wrong.size());
-        figures.put("problems", wrong.stream().limit(10).toList());
-        output.print(figures);
-        return wrong.isEmpty() ? 0 : 1;
+        return rows;
     }
 
     private static List<Contender> withHashes(List<Contender> all) {

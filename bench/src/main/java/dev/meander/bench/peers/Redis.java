@@ -40,13 +40,9 @@ final class Redis implements Contender {
     }
 
     Redis(Programs programs, String program, Places places) throws IOException {
-        name = program.endsWith("valkey-server") ? "valkey" : "redis";
+        name = nameOf(program);
         hashes = false;
-        port = Programs.freePort();
-        start(programs, program, port, List.of());
-        for (int i = 0; i < 2; i++) {
-            start(programs, program, Programs.freePort(), List.of("--replicaof", "127.0.0.1", "" + port));
-        }
+        port = startThree(programs, program, processes).getFirst();
         try (Line line = open()) {
             for (long first = 0; first < places.world.items(); first += LOAD_BATCH) {
                 for (long item = first; item < Math.min(first + LOAD_BATCH, places.world.items()); item++) {
@@ -62,20 +58,39 @@ final class Redis implements Contender {
         return new Redis(this);
     }
 
-    private void start(Programs programs, String program, int own, List<String> more) throws IOException {
-        String server = name + "-" + own;
+    static String nameOf(String program) {
+        return program.endsWith("valkey-server") ? "valkey" : "redis";
+    }
+
+    /** Starts a primary and two replicas, adds them to the processes, and returns their ports. */
+    static List<Integer> startThree(Programs programs, String program, List<ProcessHandle> processes)
+            throws IOException {
+        List<Integer> ports = new ArrayList<>();
+        while (ports.size() < 3) {
+            List<String> role =
+                    ports.isEmpty() ? List.of() : List.of("--replicaof", "127.0.0.1", "" + ports.getFirst());
+            ports.add(Programs.freePort());
+            processes.add(start(programs, program, ports.getLast(), role));
+        }
+        return ports;
+    }
+
+    private static ProcessHandle start(Programs programs, String program, int own, List<String> more)
+            throws IOException {
+        String server = nameOf(program) + "-" + own;
         Path dir = Files.createDirectory(programs.dir.resolve(server));
         List<String> command = new ArrayList<>(List.of(program, "--port", "" + own, "--dir", "" + dir, "--save", ""));
         command.addAll(Splitter.on(' ').splitToList(OPTIONS));
+        command.addAll(List.of("--client-output-buffer-limit", "replica 0 0 0"));
         command.addAll(more);
         Process process = programs.start(server, command);
-        processes.add(process.toHandle());
         programs.await(server, process, () -> {
             try (Connection connection = connect(own)) {
                 connection.sendCommand(Command.INFO, "replication");
                 return connection.getBulkReply().contains(more.isEmpty() ? "role:master" : "master_link_status:up");
             }
         });
+        return process.toHandle();
     }
 
     @Override
@@ -99,7 +114,7 @@ final class Redis implements Contender {
         return new Line(connect(port), hashes);
     }
 
-    private static Connection connect(int port) {
+    static Connection connect(int port) {
         return new Connection(
                 new HostAndPort("127.0.0.1", port),
                 DefaultJedisClientConfig.builder()
@@ -113,6 +128,15 @@ final class Redis implements Contender {
         return new Position(
                 middle(Long.compress(geohash, EVEN_BITS), MAX_LATITUDE),
                 middle(Long.compress(geohash, ~EVEN_BITS), 180));
+    }
+
+    /** The score that GEOADD would give. */
+    static long geohash(double lat, double lon) {
+        return Long.expand(step(lat, MAX_LATITUDE), EVEN_BITS) | Long.expand(step(lon, 180), ~EVEN_BITS);
+    }
+
+    private static long step(double degrees, double limit) {
+        return (long) ((degrees + limit) / (2 * limit) * (1 << 26));
     }
 
     private static double middle(long step, double limit) {
