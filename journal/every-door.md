@@ -9,14 +9,41 @@ The short path was built for circles through the Java client. Most users come th
 Three servers and a gateway share six cores, and the callers have two. The machine's other cores were busy. There are 600,000 items, each with a UUID, a value of 108 bytes and one field. 32 callers, or 8 for large answers, each wait for
 their answer before they ask again. A figure is the µs of the servers and of the gateway or the client together, without compilers and disk threads, over 1 s. Like runs differ by a fifth.
 
-DOORS
+| Search, and its results | Java: 0.6.0 | Now | HTTP: 0.6.0 | Now | Redis: 0.6.0 | Now |
+|---|---|---|---|---|---|---|
+| Nearest, 10 | 74 | 54 | 121 | 83 | 87 | **98** |
+| Nearest, 1,000 | 421 | 384 | 1,270 | 1,010 | 860 | 774 |
+| Circle, 110 | 76 | 72 | 195 | 159 | 155 | 127 |
+| Circle, 5,000 | 1,066 | **1,235** | 4,674 | 3,022 | 3,720 | 2,538 |
+| Box, 110 | 70 | 68 | 200 | 148 | 157 | 140 |
+| Box, 5,000 | 1,052 | 1,066 | 4,060 | 3,125 | 3,031 | 2,512 |
+| Polygon, 110 | 393 | 166 | 508 | 240 |  |  |
+| Polygon, 5,000 | 1,790 | 1,437 | 4,459 | 3,902 |  |  |
+| Circle with a filter, 110 | 121 | 114 | 280 | 187 |  |  |
+| Circle with a filter, 5,000 | 4,239 | 3,670 | 8,046 | 6,634 |  |  |
+| Get, 1 | 128 | 101 | 172 | **220** | 162 | **202** |
+
+That is one run of each, in one turn. The four bold figures were timed again, in two more pairs of runs, as 0.6.0's and then ours:
+
+| | First pair | Second pair | An earlier pair |
+|---|---|---|---|
+| Java, a circle of 5,000 | 1,301; 2,062 | 1,126; 1,185 | 1,347; 1,134 |
+| HTTP, a get | 212; 251 | 142; 234 | 197; 185 |
+| Redis, a get | 167; 214 | 146; 162 | 173; 166 |
+| Redis, the nearest 10 | 96; 106 | 78; 87 | 91; 80 |
+
+**So gets through a gateway, and Redis's smallest searches, were slower than in 0.6.0 in three pairs of four, and we do not know why.** The earlier pair had an older build, which also sent the reads of a pass to two servers by turns. Both the gateway
+and the servers rose, which points to smaller batches or to the machine, and not to one piece of code. It needs a quiet machine.
 
 ## The worst gap: polygons
 
 A polygon of eight corners cost four to five times as much as a box with the same answer. Its covering took 72 µs in the client and as much again in the server, since S2 tests dozens of cells against the outline.
 
-Both ends must agree on a covering only when an answer is put together from parts. So the short path now takes the covering of the circle around a polygon, if that has a radius of 2 km or less. If the rough one meets ground that the server lacks,
-the search takes the general path with the exact one, as before. Boxes and polygons also take the client's short path now. What remains is checking the polygon at both ends, 16 to 23 µs each, and testing the rows near its edge.
+Both ends must agree on a covering only when an answer is put together from parts. So the short path now takes the covering of the circle around a polygon, if all of that lies in one range.
+The table has a first version, which took it for any polygon of up to 2 km. **That broke promise 5:** the circle met further ranges, whose servers were pinged as witnesses. `meander check` caught it, and the simulator, which does not judge a polygon's
+servers, had not. `LocalPolygonScenarioTest` now does. A polygon near the edge of a range pays for its covering as before.
+
+Boxes and polygons also take the client's short path now. What remains is checking the polygon at both ends, 16 to 23 µs each, and testing the rows near its edge.
 
 Two smaller things came from the same profiles. Sorting was a fifth of a `GEOSEARCH` of 5,000 members, and now sorts longs as the client does. And JSON copied each value once more if its item's id was a packed UUID, which was a tenth of the encoding.
 
@@ -32,13 +59,13 @@ A gateway served its callers in the order in which their answers came. So under 
 Encoding now goes through a queue with a line for each grant (`EncodingQueue`), in slices of 250 µs between which the thread reads its sockets. Reads that wait for the gateway's window take turns too. A smaller window for each grant
 would have been simpler, but slows a lone grant on a long round trip. The queue leaves no time unused.
 
-One quiet caller, beside 64 of another grant, on a gateway of one thread with TLS. One run each, of 3.5 s. p50 / p99 in ms:
+One quiet caller, beside 64 of another grant, on a gateway of one thread with TLS. Each cell has two runs of 3.5 s, as p50 / p99 in ms.
 
 | The flood asks for | Before | After | Through another gateway, after |
 |---|---|---|---|
-| Nothing | 1.0 / 3.9 | 1.5 / 4.8 | |
-| 1,000 items each | 15.5 / 40 | **3.1 / 14.5** | 1.5 / 8.7 |
-| A filter that few items pass | 0.8 / 10.8 | 1.4 / 11.9 | 2.0 / 10.5 |
+| Nothing | 1.0 / 3.9, 1.3 / 4.2 | 1.5 / 4.8, 1.0 / 3.7 | |
+| 1,000 items each | 15.5 / 40, 17.2 / 47 | **3.1 / 14.5, 2.7 / 26** | 1.5 / 8.7, 1.3 / 8.5 |
+| A filter that no item passes | 0.8 / 11, 1.3 / 13 | 1.4 / 12, 1.1 / 9.0 | 2.0 / 11, 1.1 / 8.9 |
 
-The flood got 23% and 30% fewer answers in the second run, but the calm row was slower by as much, and a later profile had the kernel's own functions slower too. We put that down to the machine's other work. FLOOD2
-The tail is still three times calm. A sorted answer is sorted in one piece, a Redis reply is written in one, and `POST /v1/reads` does not use the queue.
+The flood of large answers got 21,300 and 21,700 of them before, and 16,300 and 22,700 after. The median is mended, but **the tail is still three to seven times calm.** Replies still queue on the thread's links to the servers. Also, a sorted answer is sorted in
+one piece, a Redis reply is written in one, and `POST /v1/reads` does not use the queue.

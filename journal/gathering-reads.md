@@ -18,17 +18,17 @@ Commit d827dfc9 has it, with a switch for each number.
 
 ## Counts
 
-Three servers on five cores and the load on three, at 60,000 a second of the peak mix. The servers' cores were 93% busy, so this shows counts and not latency. Each is for one operation, from one window of 3 s.
+Three servers on five cores and the load on three, at 60,000 a second of the peak mix. The servers' cores were 93% busy, so this shows counts and not latency. Each is for one operation, from one window of 2 or 3 s.
 
 | | As it is | Gathered | The model | The model, gathering for 150 µs |
 |---|---|---|---|---|
-| Client: sends; receives; waits in epoll | 0.42; 0.41; 0.50 | 0.25; 0.31; 0.39 | MODEL1 |
+| Client: sends; receives; waits in epoll | 0.42; 0.41; 0.50 | 0.25; 0.31; 0.39 | 0.88; 0.57; 0.47 | 0.51; 0.48; 0.36 |
 | Wake-ups by callers; packets | 0.21; 0.62 | 0.12; 0.44 | None; not counted | None; not counted |
-| Query threads: sends; receives; waits | 0.35; 0.31; 0.26 | 0.24; 0.20; 0.19 | MODEL2 |
+| Query threads: sends; receives; waits | 0.35; 0.31; 0.26 | 0.24; 0.20; 0.19 | 0.52; 0.50; 0.50 | 0.34; 0.32; 0.32 |
 | Client µs, in windows without counting | 43, 42 | 38, 38 | 27, 26 | 22 |
 | Query threads' µs, likewise | 42, 43 | 42, 44 | 28, 27 | 24 |
 
-So with half of their wake-ups gone, busy query threads gained nothing.
+**The model makes more system calls than Meander does, and is still cheaper.** And with half of their wake-ups gone, busy query threads gained nothing. So our guess was wrong for busy cores.
 
 ## In the busy scene
 

@@ -19,8 +19,8 @@ A load machine of that run made 2,800 searches a second, and 5,500 in the attemp
 | Held to one thread, and preferring links that owe an acknowledgement | **2.85** | **2.52** | 459 |
 | Both changes, with three threads allowed | 3.74 | 2.98 | 1,567 |
 
-These are single runs of 5 s, on cores that were several times oversubscribed. With three threads the client was so starved that its p99 reached 35 to 900 ms, so it hedged and spread its reads for good reason. **So the last row does not show that reads stay on one thread,** and that is still to be seen on quiet cores.
-If they do, a call of the mix takes about 2.65 packets at the lower rate, and 2.4 at the higher.
+These are single runs of 5 s, on cores that were several times oversubscribed. With three threads the client was so starved that its p99 reached 35 to 900 ms, so it hedged and spread its reads for good reason. On quiet cores, with three threads allowed, it sent **2.86 and 2.56**, at a p99 of 5 to 6 ms. All three threads had opened their links, but the reads stayed on one.
+So a call of the mix takes about 2.65 packets at the lower rate, and 2.4 at the higher.
 
 `PacketsTest` has the same client in virtual time, with Linux's rule for acknowledgements as a model. It gives 2.78 without the liking below and 2.52 with it, at 5,000 a second.
 
