@@ -153,7 +153,7 @@ public final class ZonesCommand implements Callable<Integer> {
                 }
             }
         }
-        figures.put("meander_load_s", (System.nanoTime() - start) / 100_000_000 / 10.0);
+        figures.put("meander_load_s", PeersCommand.tenths((System.nanoTime() - start) / 1e9));
         List<Line> lines = IntStream.range(0, Trial.SINGLES)
                 .<Line>mapToObj(i -> places -> lookUp(clients.get(i % clients.size()), places))
                 .toList();
@@ -191,7 +191,7 @@ public final class ZonesCommand implements Callable<Integer> {
             sql.execute("VACUUM ANALYZE");
             sql.execute("SELECT pg_prewarm(oid) FROM pg_class WHERE relname LIKE 'pieces%'");
         }
-        figures.put("postgis_load_s", (System.nanoTime() - start) / 100_000_000 / 10.0);
+        figures.put("postgis_load_s", PeersCommand.tenths((System.nanoTime() - start) / 1e9));
         List<Line> lines = new ArrayList<>();
         while (lines.size() < Trial.SINGLES) {
             Connection connection = server.connect();
