@@ -62,7 +62,23 @@ without the compilers and merges, which differ from start to start. Shenandoah i
 
 **ZGC, with huge pages** (`HugePages`). It begins once the server has been ready for as long as it took to start, and takes a twentieth of its cores, or half of one at most.
 
-Its cost is the copying. On a virtual machine whose host supplies memory only at the first touch, and with other work on all cores, a page took 3 to 10 ms, and once 90. A server with `-Xms4g` there spent 7 s of CPU on it,
-and its calls can wait for a page meanwhile. The tail during that time **was not measured**, and the runs above asked at full speed from the first second.
+The runs above asked at full speed from the first second, and were timed afterwards.
+
+## While it copies
+
+On a virtual machine whose host supplies memory only at the first touch, a page took 2 to 10 ms, and once 90. A server with `-Xms4g` there spent 7 s of CPU on it. 24 servers with one core and `-Xms2g` each were still at it after
+four minutes, with 3% of a core each. So **a measurement in a cluster's first minutes pays for the pages, and gets only a part of their gain.**
+
+A thread that needs the page waits meanwhile. Most of that time was the host's, so the server now touches and frees a huge page just before, which the kernel then uses for the copy. That cut the median copy from 8.1 ms to 2.6 in one run
+and from 2.3 to 1.9 in another, and the 90th percentile from 11.8 to 6.5 and from 8.2 to 4.3.
+
+Three warm servers of two cores took 15,000 operations a second, with the copying put off for the test. Query p99 in ms, as the median second of each ten, in one run each on a busy machine:
+
+| | Before | During the minute of copying | After |
+|---|---|---|---|
+| Without that touch | 5.8, 3.6, 7.7 | **9.8, 11.5, 10.0,** 6.1, 3.2, 5.9 | 3.5 |
+| With it | 7.1, 11.2, 5.6 | 9.4, 5.8, 6.3, 10.0, 4.4, 5.9 | 5.6 |
+
+The first looks like a tail that has doubled. The second is too noisy to show that this has ended. It has not run on a machine without a host.
 
 An operator gets the same without any copying by setting `/sys/kernel/mm/transparent_hugepage/shmem_enabled` to `advise`, which we did not try.
