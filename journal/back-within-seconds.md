@@ -64,8 +64,16 @@ A backlog at servers that say they are loading or cold is also no longer taken f
 [The performance page](../docs/performance.md#overload-pauses-and-restarts) has the table. Three servers of one core failed calls for 1 s after a pause, and for 1 s after four times their capacity. **The 24 of half a core missed every target.**
 
 They failed 257,000 and 354,000 calls in the 13 s after a pause, where [the earlier build](client-windows.md#24-servers-in-turns-with-060) had failed 68,000 to 158,000 in 25 s. The runs are not alike. That script gave the servers about three minutes before the pause, with gaps in which the
-compilers had all the cores. This one gives them 60 to 90 s and no gap, and they carried 56,000 a second in the overload where they had carried 72,000. So we think that they were simply offered all that they could carry. **But a loss from these changes, or from others since, has not been ruled out.**
-The six servers above, which recovered, had 2,500 calls a second for each core. These had 4,300.
+compilers had all the cores. This one gives them 60 to 90 s and no gap, and they carried 56,000 a second in the overload where they had carried 72,000. So we think that they were simply offered all that they could carry. A loss from other changes since has not been ruled out.
+
+The six servers above, which recovered, had 2,500 calls a second for each core. These had 4,300. So the six were then given 4,000, in one pair of runs on the busy machine, with and without all but the first two mends.
+
+| Failed calls | The first 30 s, as the load rises | The next 10 s | The 20 s after a pause | Seconds of those in which over 1% failed |
+|---|---|---|---|---|
+| Without | 39,373 | 34,691 | 28,620 | All |
+| With | 9,197 | 2,659 | 9,597 | The first, and most from the tenth to the eighteenth |
+
+So the mends help near capacity too. The second spell begins as a server's 8 s of catching up end. Homes then refuse writes again, and searches of busy ranges are refused as a crowd's, since a starved loop's round trips look like a full network's. That is the next thing to mend.
 
 After a restart, the last of the 24 was ready at 52 and 50 s, which is when the load's last calls had timed out. The earlier runs' 36 s was the end of their load too. **So under that load they do not get ready at all,** or not within 49 s. A tenth of the calls succeeded from about second 32.
 
