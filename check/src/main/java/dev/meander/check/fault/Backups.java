@@ -63,12 +63,9 @@ public final class Backups implements AutoCloseable {
     private void restoreTo(Instant time, RandomGenerator random) {
         long then = recorder.now() - Duration.between(time, Instant.now()).toNanos();
         Tasks.sleep(Archives.SLACK);
-        restore(
-                then - Archives.SLACK.toNanos(),
-                then + Archives.SLACK.toNanos(),
-                random,
-                archives.folder.toString(),
-                "--as-of=" + time);
+        long slack = Archives.SLACK.toNanos();
+boolean done = restore(then - slack, then + slack, random, archives.folder.toString(), "--as-of=" + time);
+recorder.expect(DURABLE, "a time was restored from the archive", done, "the time " + time);
     }
 
     private void takeAndRestore(RandomGenerator random) {
