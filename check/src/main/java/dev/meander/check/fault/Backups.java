@@ -64,8 +64,8 @@ public final class Backups implements AutoCloseable {
         long then = recorder.now() - Duration.between(time, Instant.now()).toNanos();
         Tasks.sleep(Archives.SLACK);
         long slack = Archives.SLACK.toNanos();
-boolean done = restore(then - slack, then + slack, random, archives.folder.toString(), "--as-of=" + time);
-recorder.expect(DURABLE, "a time was restored from the archive", done, "the time " + time);
+        boolean done = restore(then - slack, then + slack, random, archives.folder.toString(), "--as-of=" + time);
+        recorder.expect(DURABLE, "a time was restored from the archive", done, "the time " + time);
     }
 
     private void takeAndRestore(RandomGenerator random) {
