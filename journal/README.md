@@ -40,6 +40,7 @@ recorded them, often from single runs on a shared machine. [Performance](../docs
 | [What a search costs](search-cost.md) | Writing rows only once would save 0.1 µs and a flat layout 4%, so neither was built. |
 | [Filters](filters.md) | Conditions with OR, IN and NOT, in CQL2. |
 | [Counts by cell](counts-by-cell.md) | Exact sums over moving items, by undoing the history. |
+| [Stored shapes](shapes.md) | A piece in each range, put before the item, whose old row says what to remove. A lookup takes a third of PostGIS's CPU; the aim of a fifth was missed. |
 
 ## Writes
 
