@@ -41,7 +41,7 @@ public final class Backups implements AutoCloseable {
         archives = new Archives(rig.cluster);
     }
 
-    /** @param rightClocks whether no fault will touch a wall clock, without which a restore's time means nothing */
+    /** {@code rightClocks}: whether no fault will touch a wall clock, without which a restore's time means nothing */
     public void start(boolean rightClocks) {
         crew.repeat(0.3, random -> {
             takeAndRestore(random);
