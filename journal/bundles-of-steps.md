@@ -72,14 +72,14 @@ The worst that is left is one item's adds, which take turns. A client could fold
 
 ## What was not built, or lost
 
-- **Flat frames between client and home.** Parsing the request, building the record from the `Write` and encoding the reply come to 2.7 of the loop's 57 µs at 12,000 writes a second, and to about 0.4 of 12 at 45,000. A flat frame would save about half,
+- **Flat frames between client and home.** Parsing the request, building the record from the `Write` and encoding the reply come to 2.7 of the loop's 57 µs at 12,000 writes a second, and to about 0.4 of 12 at 45,000. We estimate that a flat frame would save half of that,
   as the server must still check every length, and compute the name's hash and the cell itself. That is 2 or 3% for a second form of every field of a write.
 - **A ring of slots in the place of `ItemWrite`.** At 55,000 a second the turn's own objects are about 1 µs. They are dear only because they are cold at each of three later visits, and a slot would be as cold.
 - **Homes four times as large,** for fewer entries. On an idle machine, with 100 ranges for 115, the median write at 108,000 operations a second took 8.4 ms against 7.3, and at 260,000 it took 54 against 43. One run each. Not kept.
 
 ## What is left
 
-With these changes and the streams, on an idle machine of 32 cores, in one run of the busy scene:
+With these changes, the streams and no pulse, on an idle machine of 32 cores, in one run of the busy scene, in which 4 calls failed at the higher rate:
 
 | Operations a second | The loops' share of a core | A loop's µs for a write | Of that, homes and steps | Write p50, ms |
 |---|---|---|---|---|
@@ -88,3 +88,4 @@ With these changes and the streams, on an idle machine of 32 cores, in one run o
 
 At the lower rate a round has one or two writes, and a quarter of the loop's time is the kernel's. At the higher one the loops have time to spare, so the wait is not their work. The servers then use 15 of their 18 cores, and we have not shown
 whether writes wait for a core, for the searches' locks or for the disk.
+With six servers on six cores, the loops waited for a core as long as they ran, and the logs' threads three times as long. Only query threads ask for a short time slice.

@@ -1,0 +1,53 @@
+# A crowd that stays whole
+
+## The problem
+
+At the stadium, 32,000 writes a second gather in one cell. A search of 1 km there asked 7 to 10 servers, replicas still moved 50 s after the crowd had stopped growing, and a write took 30 to 50 ms where a thin one took 8.
+Writes had become cheaper since the planner's costs were set. We guessed that the rests between a home's calls were the wait.
+
+## What an idle machine showed
+
+24 servers shared 24 cores and one disk, with 12 million items and 54,800 operations a second. The build had streams and bundles of steps, and no pulse. There was one cluster for each column. In each, the rests changed every 8 s, twice round.
+
+| | The planner as it was | Forbidden to spread the crowd |
+|---|---|---|
+| Servers that a search of 1 km asks, p99, with witnesses | 10 | 4 |
+| Query p99 at the stadium; everywhere, ms | 7.8; 4.9 | 4.4; 4.4 |
+| Server µs an operation | 342 | 312 |
+| The busiest loops, share of a core | 8 servers at 54 to 59% | 3 at 65% |
+| The idlest loop | 39% | 36% |
+| Write p50, ms, with the rests as they are | 31, 40 | 36, 36 |
+| With rests a quarter as long | 35, 33 | 52, 34 |
+| With none | 28, 31 | 42, 34 |
+
+The second column's 52 and 42 came during merges of runs. So **the rests are not the wait, and spreading bought nothing.** The rests stay, since they are what protects a dear network.
+
+Two things had misled the planner.
+
+- **A crowd's step is cheap.** The three loops took about 24% of a core more than the others, for what we estimate at 54,000 steps a second: 4.5 µs each, where the planner reckoned 10. Ordinary writes still cost about what it reckons,
+  64 µs over three servers against its 60. So only a crowd's writes now count half.
+- **A loop's time is no measure of its room.** With about three times the steps it went from 57% to 65%, since its rounds just grow. The planner now takes the square of that share. The signals that show real trouble, late ticks, queues and slow entries, are as before.
+
+Both hold only on machines of more than two cores. [On small ones](crowds-on-two-cores.md) the cost is the packets', and we had no such machines to measure again.
+
+## Splitting is what slows the writes
+
+A move between two pieces of a crowd is two steps, one after the other, and in a small crowd most moves are. A range split at 12,000 writes a second, although one thread applies several times that.
+
+These runs had six cores for all servers, on a machine whose other cores were busy. Each figure is one window.
+
+| Write p50 / p99, ms | Split by heat | Not split |
+|---|---|---|
+| Three servers, 31,000 writes a second in the crowd; the runs took turns | 41 / 291, 34 / 182 | 7.3 / 47, 13 / 49; 14 / 82, 7.6 / 33 |
+| Six servers, 8,700 a second, with the limit scaled to match | 89 / 598, 30 / 78 | 39 / 218, 19 / 46 |
+
+The first window of each pair in the second row was still compiling. In its second, a write's steps took 20.6 ms with pieces and 12.1 without, while one commit on the ground took 8 ms in both.
+
+So on a machine of four cores or more a range now splits at three times the setting. If its servers then run short, the planner splits it, as it always has for slow servers. The planner keeps the setting itself as its measure of what is warm,
+so that it does not merge the pieces of a crowd that it has spread.
+
+## Not measured
+
+The stadium on 24 servers has not been run with these rules, only with spreading forbidden outright. Nor has a large machine on a dear network, where one leader now takes all of a crowd's calls.
+
+Even a whole crowd's write is two commits, which took 8.4 ms in the thin scene on this rig. In a cluster of five or more a busy leader syncs before it sends, so that is four syncs in a row on a disk that 24 servers share. That is the next thing to try.
