@@ -77,6 +77,8 @@ A quarter of that is Raft and its replicas. The rest is homes, steps, calls and 
 
 ## Counters for each peer were not built
 
+They [have been since](streams.md).
+
 Beyond the words that wait, counters would spare the leader a visit for its second reply and its first report, and a follower one for the offer. All the receiving of Raft's messages, with the followers' logging, is 7.3 µs of a write's 190.
 So counters could save under 4, and the larger cut in visits had saved nothing. They would need numbered records, exceptions for refused and slow ranges, and a way on and off the stream.
 

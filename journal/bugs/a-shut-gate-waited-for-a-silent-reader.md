@@ -13,4 +13,6 @@ by an entry in the log. If a write was under way at the cut, that entry stood be
 
 **Cost.** Writes wait about four seconds. Two that are both cut off stop answering searches after them, since a new leader cannot commit. The leader cannot tell the two cases apart, as its partner does not say whom it reaches.
 
+**Still open.** If the planner moves that range meanwhile, its lead may go back and forth between the cut-off server and another, and writes fail. That showed for one of twelve seeds.
+
 **Test.** `OutageScenarioTest.soTheyDoIfAWriteIsUnderWayWhenTheLeaderIsCutOff`.
