@@ -86,15 +86,16 @@ export class Attempts {
   async *stream({ method, path, params = {}, body, headers }: Request): AsyncGenerator<string> {
     const { fetch, urls } = this.gateways;
     this.#used = this.gateways.current;
+    // URLSearchParams would turn half a surrogate pair into U+FFFD, and so two ids into one.
     const query = Object.entries(params).flatMap(([name, values]) =>
-      values === undefined ? [] : [values].flat().map((value) => [name, String(value)]),
+      values === undefined ? [] : [values].flat().map((value) => `${name}=${encodeURIComponent(value)}`),
     );
     const init = {
       method,
       body: body && stringify(body),
       headers: new Headers({ ...this.gateways.headers, ...headers }),
     };
-    const url = `${urls[this.#used]}${path}?${new URLSearchParams(query).toString()}`;
+    const url = `${urls[this.#used]}${path}?${query.join("&")}`;
     const end = new AbortController();
     const abort = (): void => end.abort();
     this.terms.signal?.throwIfAborted();

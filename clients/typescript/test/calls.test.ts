@@ -59,6 +59,7 @@ test("mistakes are errors and change nothing", async () => {
   await client.put(layer, "a", { ...here, fields: { battery: 5 } });
   await assert.rejects(client.patch(layer, "a", { fields: { battery: NaN } }), /battery is NaN/);
   await assert.rejects(client.delete(layer, "a", { ifVerison: "1" } as Conditions), /ifVerison/);
+  await assert.rejects(client.delete(layer, "\ud83d"), URIError);
   await assert.rejects(new Client(`${url}/v1`).get(layer, "a"), { code: "not_found" });
   assert.equal(await client.count(near, { layer, where: "battery=5" }), 1);
 });

@@ -63,7 +63,11 @@ public final class Rig implements AutoCloseable {
         long memory = Long.parseLong(all.getOrDefault(MEMORY, "0"));
         memoryMegabytes = memory == 0 ? HEAP_MEGABYTES / 2 : memory;
         clocks = faults.stream().anyMatch(FaultKind::needsCompiler) ? new Clocks(dir.resolve("clocks")) : null;
-        onExit = new Thread(() -> clusters.forEach(LocalCluster::kill));
+        onExit = new Thread(() -> {
+            clusters.forEach(LocalCluster::kill);
+            // The commands that it runs, of which an archive would never end.
+            ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+        });
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
