@@ -65,7 +65,7 @@ Its servers now run at a lower priority, and no limit, load or fault has changed
 
 ## The second pass: streams, shapes and the archive
 
-Another model, which had written none of the code, tested four builds from 1e7b773c to 0e6bbb72. The machine was as crowded, so again only answers were judged. Most servers ran with the first compiler alone. No acknowledged write was lost.
+Another model, which had written none of the code, tested four builds from 1e7b773c to 0e6bbb72. But for two runs, the machine was as crowded, so again only answers were judged. Most servers ran with the first compiler alone. No acknowledged write was lost.
 
 | Test | Size | Result |
 |---|---|---|
@@ -79,16 +79,18 @@ Another model, which had written none of the code, tested four builds from 1e7b7
 | A roll from 0.6.0, partly back and through `upgrade`; all servers killed in mid-write with either release | 9 restarts of one server and 6 of all; 106,000 writes by Java clients of both releases | Held |
 | `check --import`, five servers | 4 faults, 19,950 rows | Held where exercised |
 | `check --cold --backups`, five servers, with helper threads | 5 faults, 81,725 writes, 31,463 entries from streams, 4 backups | All held but promise 5, below. |
+| The same on 0e6bbb72 and a quiet machine | 7 faults, 4 backups, 2 restores from the archive | All eight held. |
+| `check --faults unmounted`, six servers, likewise | 3 faults, 157,204 entries from streams | All eight held. |
 | The Python and TypeScript clients, through paused gateways, and for TypeScript killed ones | 16,958 adds | Each counted once, and a watch saw each in order. |
 | The runbook for a wrong drop; a cut archive file; protected layers through every door and after `recover`; grants over TLS; the new features before `upgrade`; lookups of 250 MB | Single calls | As documented, or refused with the cause |
 
 | Bug | Since |
 |---|---|
 | A restore to a time at which a layer was itself half restored gave 1,308 of its 20,000 items, and called that complete. | It is refused, which was seen on a real server. |
-| Seven of 7,345 searches, all of them polygons, asked a server outside their covering. | ae8fcea9 addresses it. Only the later `check --import` has run to its end since. |
+| Seven of 7,345 searches, all of them polygons, asked a server outside their covering. | None of 24,385 did after ae8fcea9. |
 | `check --cold --backups` never got a whole base, so restored no time, and its report did not show that. | The report counts them. Not tried again. |
 | The Python and TypeScript clients dropped a shape's geometry, and Python refused NumPy's numbers, even a version from its own frame. | Changed, and not tried again |
-| `archive --show` listed times that the archive knew to be lost. `--only-missing` refused a grant. A bad `--as-of` printed a Java exception. | Changed, and not tried again |
+| `archive --show` listed times that the archive knew to be lost. `--only-missing` refused a grant. A bad `--as-of` printed a Java exception. | All three were seen to be mended. |
 
 Still open:
 
@@ -97,7 +99,7 @@ Still open:
 - A lookup's limit of 8 MiB holds for the server's reply. With outlines or large values, the client's own limit applies, and an answer of 143 MB passed.
 - A `check` on the shared cores got no further than its first load, with 3% of a core for each server. Another was stopped for time after two faults, and not judged.
 - One restart of all servers took two minutes. Their probes timed out in the test's own proxy, which was the likely cause: without it, seven restarts in the same test took seconds.
-- An earlier `check` had failed in `unmounted`, since an error did not name `vouch`. That error came from a peer that was still out of touch with the returning server, which points to a slow start. The fault was not run again.
+- A `check` on starved cores had failed in `unmounted`, since an error did not name `vouch`. That error came from a peer that was still out of touch with the returning server, which points to a slow start. On a quiet machine, all three errors named it.
 
 Reading the streams against their nine rules gave no history that breaks one. Not tried: loss of power, stopped or wrong clocks, limits of grants, Kafka and the live map.
 
