@@ -1,5 +1,6 @@
 package dev.meander.sim;
 
+import dev.meander.raft.Raft;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -15,7 +16,7 @@ import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
 import dev.meander.server.config.Settings;
-import dev.meander.server.range.core.Replica;
+import dev.meander.server.range.state.Commands;
 import dev.meander.server.rollback.DiskPeers;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.check.Read.Question;
@@ -398,14 +399,29 @@ class OutageScenarioTest {
     @ValueSource(longs = {1, 2, 3})
     void soTheyDoIfAWriteIsUnderWayWhenTheLeaderIsCutOff(long seed) {
         start(seed, 24);
-        assertWritesGoOnBesideAnIsolatedLeader((key, _) -> {
-            Replica ground = stage.leader(key).node().groundReplicas().stream()
+        writing = false;
+        stage.world.runFor(5 * SECONDS);
+        assertWritesGoOnBesideAnIsolatedLeader((key, partner) -> {
+            Machine leader = stage.leader(key);
+            Raft ground = leader.node().groundReplicas().stream()
                     .filter(replica -> replica.span().contains(key))
                     .findAny()
-                    .orElseThrow();
-            long before = ground.raft().lastIndex();
+                    .orElseThrow()
+                    .raft();
+            // The third must not receive the write, or it passes the gate.
+            long range = stage.cluster.rangeOf(key).getId();
+            long self = leader.host().self().getId();
+            long other = partner.host().self().getId();
+            stage.cluster.network.setCensor(message -> message.getPeer().getFrom() == self
+                            && message.getPeer().getTo() != other
+                            && message.getPeer().getRaftList().stream().anyMatch(part -> part.getRange() == range)
+                    ? message.toBuilder().setPeer(message.getPeer().toBuilder().clearRaft()).build()
+                    : message);
             stage.client.write(List.of(Edit.put(bike(ITEMS + 1), isolatedPlace)), _ -> {});
-            assertThat(stage.world.runUntil(() -> ground.raft().lastIndex() > before, SECONDS))
+            assertThat(stage.world.runUntil(
+                            () -> ground.lastIndex() > ground.commit()
+                                    && Commands.of(ground.entry(ground.lastIndex()).command).hasSteps(),
+                            SECONDS))
                     .isTrue();
         });
     }
