@@ -1,6 +1,5 @@
 package dev.meander.sim;
 
-import dev.meander.raft.Raft;
 import static dev.meander.sim.Stage.bike;
 import static dev.meander.sim.world.World.MILLIS;
 import static dev.meander.sim.world.World.SECONDS;
@@ -15,6 +14,7 @@ import dev.meander.geo.Key;
 import dev.meander.geo.Span;
 import dev.meander.protocol.Ids;
 import dev.meander.protocol.Wire;
+import dev.meander.raft.Raft;
 import dev.meander.server.config.Settings;
 import dev.meander.server.range.state.Commands;
 import dev.meander.server.rollback.DiskPeers;
@@ -415,12 +415,15 @@ class OutageScenarioTest {
             stage.cluster.network.setCensor(message -> message.getPeer().getFrom() == self
                             && message.getPeer().getTo() != other
                             && message.getPeer().getRaftList().stream().anyMatch(part -> part.getRange() == range)
-                    ? message.toBuilder().setPeer(message.getPeer().toBuilder().clearRaft()).build()
+                    ? message.toBuilder()
+                            .setPeer(message.getPeer().toBuilder().clearRaft())
+                            .build()
                     : message);
             stage.client.write(List.of(Edit.put(bike(ITEMS + 1), isolatedPlace)), _ -> {});
             assertThat(stage.world.runUntil(
                             () -> ground.lastIndex() > ground.commit()
-                                    && Commands.of(ground.entry(ground.lastIndex()).command).hasSteps(),
+                                    && Commands.of(ground.entry(ground.lastIndex()).command)
+                                            .hasSteps(),
                             SECONDS))
                     .isTrue();
         });
