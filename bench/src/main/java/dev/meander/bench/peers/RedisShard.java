@@ -60,10 +60,11 @@ final class RedisShard {
         List<Call> all = new ArrayList<>(batch);
         // Alone, WAITAOF asks the replicas before they have synced, and then waits a second for their next report.
         all.add(new Call(Command.WAIT, List.of(2, WAIT_MILLIS)));
-        all.add(new Call(Command.WAITAOF, List.of(1, 2, WAIT_MILLIS)));
         List<Object> replies = run(primary, all);
-        if (!replies.getLast().equals(List.of(1L, 2L))) {
-            throw new IOException("the replicas did not sync: " + replies.getLast());
+        // Valkey 9.1 hangs if it has read only a part of the command that follows a blocking one.
+        List<Object> synced = run(primary, List.of(new Call(Command.WAITAOF, List.of(1, 2, WAIT_MILLIS))));
+        if (!synced.getFirst().equals(List.of(1L, 2L))) {
+            throw new IOException("the replicas did not sync: " + synced.getFirst());
         }
         return replies.subList(0, batch.size());
     }
