@@ -32,8 +32,8 @@ That is one run of each, in one turn. The four bold figures were timed again, in
 | Redis, a get | 167; 214 | 146; 162 | 173; 166 |
 | Redis, the nearest 10 | 96; 106 | 78; 87 | 91; 80 |
 
-**So gets through a gateway, and Redis's smallest searches, were slower than in 0.6.0 in three pairs of four, and we do not know why.** The earlier pair had an older build, which also sent the reads of a pass to two servers by turns. Both the gateway
-and the servers rose, which points to smaller batches or to the machine, and not to one piece of code. It needs a quiet machine.
+**So gets through a gateway, and Redis's smallest searches, were slower than in 0.6.0 in three pairs of four.** A further pair was counted by thread. An HTTP get took 105 µs in the gateway, 59 in query threads and 88 on the loops, against 101, 58 and 87.
+The servers' threads that [gather huge pages](huge-pages.md) added 12, since the data had just been loaded, and the earlier pair's build had none. That explains some of the gap. The rest may be the busy machine, and is still to be timed on a quiet one.
 
 ## The worst gap: polygons
 
@@ -69,3 +69,10 @@ One quiet caller, beside 64 of another grant, on a gateway of one thread with TL
 
 The flood of large answers got 21,300 and 21,700 of them before, and 16,300 and 22,700 after. The median is mended, but **the tail is still three to seven times calm.** Replies still queue on the thread's links to the servers. Also, a sorted answer is sorted in
 one piece, a Redis reply is written in one, and `POST /v1/reads` does not use the queue.
+
+## The peers, on the whole mix
+
+`bench peers --mix` sets Meander against sharded Valkey and replicated PostGIS. An earlier driver for this hung in six runs of seven on Valkey 9.1, and the new one hung once too, while loading. Both sent `WAIT` and `WAITAOF` at the end of a large pipeline.
+Valkey [never runs a command](https://github.com/valkey-io/valkey/pull/4531) that it had read only in part when the one before it blocked. `WAITAOF` is now sent by itself, and the same load then went through. That is one run, so it fits the cause and does not prove it.
+
+The command has run only on busy cores, where the ceilings moved eightfold between runs. **It has no figures yet.**
