@@ -46,8 +46,27 @@ The first window of each pair in the second row was still compiling. In its seco
 So on a machine of four cores or more a range now splits at three times the setting. If its servers then run short, the planner splits it, as it always has for slow servers. The planner keeps the setting itself as its measure of what is warm,
 so that it does not merge the pieces of a crowd that it has spread.
 
+## The stadium with these rules
+
+b21b498a took turns with 0.6.0 on the idle machine. There was time for three runs of it, and two of 0.6.0. No checked answer was wrong.
+
+| | 0.6.0 | With these rules |
+|---|---|---|
+| Seconds withheld by the host | 135, 4 | 22, 1, 1 |
+| Failed calls | 620, 0 | **13,409**, 0, 0 |
+| Write p50, ms | 108, 68 | 47, 36, 32 |
+| Write p99, ms | 3,670, 510 | **4,653, 2,114**, 140 |
+| Query p99 at the stadium, ms | 140, 9.4 | **1,876, 101**, 5.9 |
+| Servers asked for 1 km, p99 | 7, 8 | 7, 7, 4 |
+| Replicas moved; in the last 20 s | 17, 36; 8, 14 | 37, 14, 0; 32, 11, 0 |
+
+**Only the third run went as planned.** In the other two the crowd did spread, late, and the tail was far worse than in 0.6.0's quiet run. We suspect that its servers fell behind at the top of the surge, when a copy is dearest, which the early spreading
+had been there to prevent. We have no timeline of those runs, and other changes came in between, so that is not shown. Before these rules, one run of a like scene had a write p99 of 322 ms and no failed call.
+
+The wrong guess was that one good run with spreading forbidden, and short runs on three servers, would show the tail.
+
 ## Not measured
 
-The stadium on 24 servers has not been run with these rules, only with spreading forbidden outright. Nor has a large machine on a dear network, where one leader now takes all of a crowd's calls.
+A large machine on a dear network, where one leader takes all of a crowd's calls. Nor which of the three rules harms the tail.
 
 Even a whole crowd's write is two commits, which took 8.4 ms in the thin scene on this rig. In a cluster of five or more a busy leader syncs before it sends, so that is four syncs in a row on a disk that 24 servers share. That is the next thing to try.
