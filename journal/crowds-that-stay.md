@@ -63,7 +63,7 @@ b21b498a took turns with 0.6.0 on the idle machine. There was time for three run
 **Only the third run went as planned.** In the other two the crowd did spread, late, and the tail was far worse than in 0.6.0's quiet run. We suspect that its servers fell behind at the top of the surge, when a copy is dearest, which the early spreading
 had been there to prevent. We have no timeline of those runs, and other changes came in between, so that is not shown. Before these rules, one run of a like scene had a write p99 of 322 ms and no failed call.
 
-The wrong guess was that one good run with spreading forbidden, and short runs on three servers, would show the tail.
+**All three rules are reverted.** The wrong guess was that one good run with spreading forbidden, and short runs on three servers, would show the tail.
 
 ## Not measured
 

@@ -20,12 +20,6 @@ final class Crowds {
     private static final double RISING_GROWTH = 1;
     /** A load is that of the loop. With the kernel, the disk and the collector, a machine pays this many times as much. */
     private static final double WHOLE_COST = 2;
-    /**
-     * Of an ordinary write's. A crowd's steps come in large entries and find their blocks in the cache. A small machine spends what
-     * that saves on their packets.
-     */
-    private static final double CROWD_WRITE_COST = 0.5;
-
     /** A lesser load is not what fills a server of two cores or more, and spreading it would add packets to all. */
     private static final double LEAST_LOAD = 0.2;
     /** About that at which a range first splits. */
@@ -70,7 +64,7 @@ final class Crowds {
 
     private void note(Piece piece) {
         for (Site site : piece.goal) {
-            double load = piece.isCrowded() ? load(piece.traffic, site) : policy.load(piece.traffic, site.cores);
+            double load = policy.load(piece.traffic, site.cores);
             busy[site.index] += load;
             if (piece.isCrowded()) {
                 loads[site.index] += load;
@@ -154,7 +148,7 @@ final class Crowds {
         double before = 0;
         int cut = 0;
         for (Piece piece : crowd) {
-            double load = load(piece.traffic, site);
+            double load = policy.load(piece.traffic, site.cores);
             if (before + load / 2 > whole / 2) {
                 break;
             }
@@ -170,9 +164,10 @@ final class Crowds {
         Traffic traffic = traffic(part);
         Site taker = sites.staying.stream()
                 .filter(site -> busy[site.index] <= busiestTaker
-                        && loads[site.index] + load(traffic, site) <= MOST_TAKEN * loads[giver.index]
+                        && loads[site.index] + policy.load(traffic, site.cores) <= MOST_TAKEN * loads[giver.index]
                         && part.stream().allMatch(piece -> site.canRelieve(giver, piece.goal)))
-                .min(Comparator.comparingDouble(site -> busy[site.index] + loads[site.index] + load(traffic, site)))
+                .min(Comparator.comparingDouble(
+                        site -> busy[site.index] + loads[site.index] + policy.load(traffic, site.cores)))
                 .orElse(null);
         if (taker == null || part.stream().anyMatch(Piece::weakened)) {
             return false;
@@ -181,8 +176,8 @@ final class Crowds {
             ground.take(piece, giver);
             ground.give(piece, taker);
         }
-        add(giver, -load(traffic, giver));
-        add(taker, load(traffic, taker));
+        add(giver, -policy.load(traffic, giver.cores));
+        add(taker, policy.load(traffic, taker.cores));
         return true;
     }
 
@@ -201,13 +196,7 @@ final class Crowds {
     }
 
     private double load(List<Piece> pieces, Site site) {
-        return load(traffic(pieces), site);
-    }
-
-    private double load(Traffic crowd, Site site) {
-        boolean roomy = site.cores > 0 && !site.small;
-        return policy.load(
-                roomy ? new Traffic(crowd.writes() * CROWD_WRITE_COST, crowd.readMicros()) : crowd, site.cores);
+        return policy.load(traffic(pieces), site.cores);
     }
 
     private static Traffic traffic(List<Piece> pieces) {

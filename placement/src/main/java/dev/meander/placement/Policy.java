@@ -37,11 +37,6 @@ public record Policy(
 
     static final int HOME_ITEMS_FACTOR = 4;
 
-    /** A machine with so many cores can give one to a range's writes. */
-    private static final int AMPLE_CORES = 4;
-
-    private static final double AMPLE_WRITES_FACTOR = 3;
-
     /**
      * What each spare core adds to a limit of searches, in configured limits. By default that fills half of the core. The
      * configured limits are far lower because their core also has to keep up with the writes.
@@ -58,22 +53,11 @@ public record Policy(
      * server is short. One range's writes are applied by one thread, so their limit stays.
      */
     public Policy onCores(double cores) {
-        return withLimits(hotWrites, hotReadMicros * (1 + LIMITS_PER_SPARE_CORE * Machines.spare(cores)));
-    }
-
-    /**
-     * For a machine of so many cores. A move from one piece of a crowd to another takes two commits, so splitting a crowd slows its
-     * writes. That pays only where the pieces will soon have to part, as on small machines.
-     */
-    public Policy onMachine(int cores) {
-        return cores < AMPLE_CORES ? this : withLimits(hotWrites * AMPLE_WRITES_FACTOR, hotReadMicros);
-    }
-
-    private Policy withLimits(double writes, double readMicros) {
+        double readMicros = hotReadMicros * (1 + LIMITS_PER_SPARE_CORE * Machines.spare(cores));
         return new Policy(
                 maxItems,
                 maxBytes,
-                writes,
+                hotWrites,
                 readMicros,
                 minReplicas,
                 busyMicros,
@@ -96,13 +80,7 @@ public record Policy(
         return busyMicros * Math.min(applyThreads / writing, searchers);
     }
 
-    /** Load as a share of the load at which the range's leader splits it. */
-    public double heatOnLeader(RangeLoad load) {
-        return withLimits(Math.max(hotWrites, load.getHotWrites()), hotReadMicros)
-                .heat(load);
-    }
-
-    /** The same with the configured limit of writes, so that the pieces of a crowd stay warm wherever they are. */
+    /** Load as a share of the load at which the range splits. */
     public double heat(RangeLoad load) {
         double reads =
                 (load.getReadMicros() - load.getRepeatedMicros()) / Math.max(hotReadMicros, load.getHotReadMicros());

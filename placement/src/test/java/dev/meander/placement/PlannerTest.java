@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
@@ -575,15 +574,7 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "2, 0.5, 7500, 6",
-        "4, 0.5, 14000, 3",
-        "4, 0.95, 7500, 3",
-        "4, 1, 7500, 3",
-        "2, 1, 4000, 3",
-        "4, 0.7, 20000, 3",
-        "4, 0.9, 30000, 6"
-    })
+    @CsvSource({"2, 0.5, 7500, 6", "4, 0.5, 14000, 3", "4, 0.95, 7500, 3", "4, 1, 7500, 3", "2, 1, 4000, 3"})
     void aCrowdCostsASmallMachineMoreButASmallCrowdFillsNone(int cores, double busy, double writes, int servers) {
         ModelCluster cluster = grown("abc".repeat(8));
         holders(cluster).forEach(node -> cluster.install(node, node.intValue(), cores));
@@ -794,20 +785,6 @@ class PlannerTest {
         assertThat(sums(cluster, stadium, range -> 1).size() == 3)
                 .as("on three servers")
                 .isEqualTo(fits);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2, 2.4", "3, 2.4", "4, 0.8", "32, 0.8"})
-    void aLargerMachineKeepsACrowdInOneRangeThatStillCountsAsHot(int cores, double heatOnLeader) {
-        Policy leaders = POLICY.onMachine(cores);
-        RangeLoad load = RangeLoad.newBuilder()
-                .setWrites((float) (2.4 * POLICY.hotWrites()))
-                .setHotWrites((float) leaders.hotWrites())
-                .build();
-
-        assertThat(leaders.heat(load.getWrites(), 0)).isCloseTo(heatOnLeader, within(1e-3));
-        assertThat(POLICY.heatOnLeader(load)).isCloseTo(heatOnLeader, within(1e-3));
-        assertThat(POLICY.heat(load)).isCloseTo(2.4, within(1e-3));
     }
 
     @Test

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rig implements AutoCloseable {
     /** Ranges so small and restless that a few thousand items keep them splitting, moving and merging. */
     private static final Map<String, String> SETTINGS =
-            Map.of("range.max-items", "120", "range.hot-writes", "50", "merge.after-ms", "2000");
+            Map.of("range.max-items", "120", "range.hot-writes", "150", "merge.after-ms", "2000");
 
     private static final String MEMORY = "memory.mb";
     private static final int HEAP_MEGABYTES = 512;

@@ -196,7 +196,7 @@ final class StatusReport {
                 .setLeaving(name(Ids.nodeOf(range.getLeaving())))
                 .setWrites(load.getWrites())
                 .setReadMicros(load.getReadMicros())
-                .setHeat((float) policy.heatOnLeader(load));
+                .setHeat((float) policy.heat(load));
         for (long replica : Wire.replicas(range.getMembers())) {
             ClusterStatus.Node.Builder node = nodes.get(Ids.nodeOf(replica));
             if (node == null) {

@@ -9,12 +9,7 @@ public enum Setting {
             10_000_000,
             "Items past which a ground range splits; homes hold four times as many"),
     RANGE_MAX_BYTES("range.max-bytes", 64 << 20, 1 << 10, 512 << 20, "Bytes past which a range splits"),
-    RANGE_HOT_WRITES(
-            "range.hot-writes",
-            12_000,
-            1,
-            10_000_000,
-            "Writes a second past which a range splits; three times as many on a machine of four cores or more"),
+    RANGE_HOT_WRITES("range.hot-writes", 12_000, 1, 10_000_000, "Writes a second past which a range splits"),
     RANGE_HOT_READ_MS(
             "range.hot-read-ms",
             300,

@@ -114,10 +114,7 @@ public final class LoadEstimator {
 
     public void setCores(double cores) {
         this.cores = cores;
-        policy = services.settings()
-                .placement()
-                .onCores(cores)
-                .onMachine(services.loop().machineCores());
+        policy = services.settings().placement().onCores(cores);
     }
 
     /** Whether a backlog of writes may come from a failure, or from loading an import's ranges, and so will pass. */
@@ -278,17 +275,10 @@ public final class LoadEstimator {
         if (nowNanos - periodNanos >= PERIOD_NANOS) {
             crowdDelay.endPeriod(nowNanos - periodNanos, 2 * distanceNanos);
             periodNanos = nowNanos;
-            double used = meter.getAsDouble();
-            busy = Math.max(used, lateShare);
+            busy = Math.max(meter.getAsDouble(), lateShare);
             double queued = queueNanos();
             distanceNanos += queued < 0 ? queued : queued * DISTANCE_PER_PERIOD;
-            periods.add(
-                    crowdShare < 1
-                            ? 1
-                            : Math.clamp(
-                                    Math.max(searching(), queued / FULL_QUEUE_NANOS),
-                                    Math.max(fullness(used), lateShare),
-                                    1));
+            periods.add(crowdShare < 1 ? 1 : Math.clamp(Math.max(searching(), queued / FULL_QUEUE_NANOS), busy, 1));
             weigh();
         }
     }
@@ -296,14 +286,6 @@ public final class LoadEstimator {
     private double searching() {
         double threads = queryThreads.stream().mapToDouble(AtomicDouble::get).sum();
         return threads / FULL_QUERY_THREAD / Math.max(1, Machines.spare(cores));
-    }
-
-    /**
-     * A loop makes as many rounds as fit, and more work first makes them larger. So its time overstates how full it is: with three
-     * times the steps, one went from 57% of a core to 65%. On a small machine the meter is of the whole machine, and holds as it is.
-     */
-    private double fullness(double used) {
-        return Machines.spare(services.loop().machineCores()) > 0 ? used * used : used;
     }
 
     private double queueNanos() {

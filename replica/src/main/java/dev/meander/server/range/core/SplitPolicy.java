@@ -127,7 +127,6 @@ public final class SplitPolicy {
                 .setReadMicros((float) readMicros)
                 .setRepeatedMicros((float) repeated(readMicros))
                 .setHotReadMicros((float) range.policy().hotReadMicros())
-                .setHotWrites((float) range.policy().hotWrites())
                 .setUnmeasured(!isMeasured(services.loop().nanos()));
     }
 
