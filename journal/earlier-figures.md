@@ -557,3 +557,29 @@ The stadium's build is 9f5f40d0. Its figures cover all 90 s, the crowd's arrival
 | Of those, in the last 20 s | 27, 6, 1 | 13, 6, 7 | None: **missed** |
 
 **At the stadium, 0.5.0 searches faster than 0.4.0 and moves far fewer replicas, but its writes wait longer.** In its spoilt run calls failed, which they did not in that of 0.4.0.
+
+## The busy scene of 0.5.0
+
+The build is 66eafd35.
+
+| | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|
+| Withheld, s | **64**, 15, 2 | **81**, 5, 3 | |
+| At 108,000: query p50, ms | 2.22, 2.10, 1.86 | 0.76, 0.52, 0.57 | 0.5: **missed** |
+| Query p99, ms | 15.5, 11.6, 10.6 | 4.8, 2.1, 2.5 | 3: met in the quiet runs |
+| Write p50, ms | 31, 26, 20 | 22, 12, 20 | 5: **missed** |
+| Write p99, ms | 213, 78, 75 | 65, 32, 57 | 15: **missed** |
+| Server µs | 82, 77, 73 | **123, 117, 120** | |
+| Client µs | 37, 36, 32 | **59, 63, 62** | |
+| At 180,000: failed calls | 0, 0, 0 | 0, 0, 0 | |
+| Query p99, ms | 14.4, 16.5, 13.7 | 6.8, 5.7, 6.1 | 10 at 360,000: **missed** |
+| Server µs | 70, 74, 70 | **80, 82, 83** | 35: **missed** |
+| Client µs | 36, 36, 35 | **42, 43, 42** | 18: **missed** |
+| At 240,000: failed calls | 881,145, 794,369, 541,440 | 424, 212,332, 35,750 | |
+| Query p99, ms | T, T, T | 42, T, T | |
+| Server µs | 75, 76, 71 | 68, 73, 69 | |
+
+**Below saturation, 0.5.0 uses more CPU than 0.4.0.** It [wakes more threads](read-latency.md#the-price) so that calls wait less. At saturation the two cost about the same.
+The highest rate with a query p99 within 10 ms is about 200,000 a second. [The journal](mid-load-cpu.md) sets what is left against the hardware's limits.
+
+Builds shortly before it had [three](#late-builds-of-050) and [three](baseline.md#against-050) more runs. The worst quiet one had a query p99 of **4.0** ms at 108,000, and **14.6** at 180,000.

@@ -116,3 +116,9 @@ These were read from 41f234a3 to 12902c56. The parallel judge applies the same r
 | The mutation `recover-wake` | It now switches off all of waking, not only the refusal of batches. |
 | The simulator | Some seeds now keep an archive, and streams change the timing of all. |
 | `HungUpCallersTest` | Stricter: it has the default retention again. |
+
+## Every fault, before the streams
+
+`meander check --faults all,stopped-clock,wrong-clock` ran to its verdict on the servers of 41f234a3, for 35 minutes at a load of 60 to 150 on 32 cores. It judged 353,311 saved writes, and found no loss or wrong answer.
+Promise 4 was violated three times: two recoveries took over 30 s, and one error did not name `vouch`. The last did not recur on a quiet machine, and the other two have not been tried there.
+Judging its record of 1.9 GB on one thread had not ended after 3 minutes, which is why an earlier run seemed to hang. Answers, feeds and watches are now judged side by side.

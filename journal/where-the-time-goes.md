@@ -96,3 +96,29 @@ The servers have not been profiled in this shape yet, and that comes next.
 | | 7311731f | 0 | 61, 60, 61 | 33, 33, 33 | 21, 13, 14 | 93, 81, 91 |
 
 The first run of 0.6.0 lost 136 s to its host, and the others 2 to 36.
+
+## With streams
+
+02ec3be3 adds [streams](streams.md), [bundles of steps](bundles-of-steps.md), applying by rounds and huge pages. It took turns with 0.6.0 in the same scene. This is one machine: nothing has run on separate machines since 0.6.0.
+
+| Operations a second | Build | Failed | Server µs | Client µs | Query p99, ms | Write p50, ms |
+|---|---|---|---|---|---|---|
+| 108,000 | 0.6.0 | 282, 0, 0 | 112, 110, 119 | 51, 62, 63 | 34, 2.7, 2.9 | 80, 23, 15 |
+| | 02ec3be3 | 0 | 100, 108, 109 | 50, 63, 64 | 51, 2.2, 2.2 | 47, 7.8, 7.8 |
+| 260,000 | 0.6.0 | 1,024,705; 178,569; 200,307 | 70, 63, 67 | 33, 37, 37 | The timeout | 2,687; 195; 148 |
+| | 02ec3be3 | 365,112; 0; 0 | 58, 59, 59 | 32, 33, 33 | The timeout; 11.6; 10.0 | 71, 45, 37 |
+
+The first run of each lost over 400 s to its host, and the others under 10. Against 7311731f, on another machine of the same kind, a write's median fell by a third at 108,000 and by half at 260,000. CPU hardly moved.
+
+A profile in this shape, from before the streams, says why. These are the servers' µs an operation, by thread.
+
+| | Queries | The loop | Helpers, which apply | The log |
+|---|---|---|---|---|
+| At 108,000 a second | 57 to 60 | 26 | 10 | 5 |
+| At 250,000 | 40 to 44 | 8 | 6.5 | 1 |
+| The stand-alone model, at 180,000 on fewer cores of another machine | 20 | 11, with the next two columns | | |
+
+**At saturation the query threads have two thirds of the time, so no change to writes can double the capacity.** About half of theirs is the index and the copy of the rows. [Gathering reads](gathering-reads.md) bounds what system calls can give.
+The loops then wait for a core for three tenths of the time, which is why writes take 40 ms there.
+
+Our wrong guesses were that small pages caused the cache misses, which [they hardly do](huge-pages.md), and that the pulse kept itself on.
