@@ -82,7 +82,7 @@ final class Scores {
         synchronized void countQuery(
                 Query query, long sent, long ended, @Nullable Answer answer, @Nullable Throwable failure) {
             Tally tally = tallyOf(query, sent);
-            long micros = latency(query, ended, failure);
+            long micros = latency(tally, query, ended, failure);
             tally.add(Count.QUERIES, 1);
             tally.record(Spread.QUERY, micros);
             tally.record(query.limit() > 0 ? Spread.NEAREST : Spread.RADIUS, micros);
@@ -111,7 +111,7 @@ final class Scores {
         synchronized void countWrite(Operation change, long sent, long ended, @Nullable Throwable failure) {
             Tally tally = tallyOf(change, sent);
             tally.add(Count.WRITES, 1);
-            tally.record(Spread.WRITE, latency(change, ended, failure));
+            tally.record(Spread.WRITE, latency(tally, change, ended, failure));
             if (failure != null) {
                 tally.add(isRefusal(failure) ? Count.REFUSED_WRITES : Count.UNKNOWN_WRITES, 1);
             }
@@ -123,15 +123,16 @@ final class Scores {
             return tally;
         }
 
-        private long latency(Operation operation, long ended, @Nullable Throwable failure) {
+        private long latency(Tally tally, Operation operation, long ended, @Nullable Throwable failure) {
             long nanos = ended - operation.atNanos();
             if (failure != null) {
                 nanos = Math.max(nanos, timeout.toNanos());
+                String message = cause(failure) instanceof MeanderException e
+                        ? e.code().label() + ": " + e.getMessage()
+                        : failure.toString();
+                tally.add(new Tally.Cause(1, (operation instanceof Query ? "query " : "write ") + message));
                 if (errors.size() < Result.MAX_PROBLEMS) {
-                    errors.add(
-                            cause(failure) instanceof MeanderException e
-                                    ? e.code().label() + ": " + e.getMessage()
-                                    : failure.toString());
+                    errors.add(message);
                 }
             }
             return nanos / 1000;

@@ -24,7 +24,6 @@ public record Result(double seconds, List<Tally> timeline, Tally untimed, List<S
 
     private static final int FORMAT = 1;
     private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
 

@@ -1,8 +1,14 @@
 package dev.meander.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.base.CharMatcher;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
@@ -59,12 +65,19 @@ public final class Tally {
     }
 
     /** The form in a file: each histogram in HdrHistogram's compressed encoding. */
-    record Saved(Map<Count, Long> counts, Map<Spread, byte[]> spreads) {}
+    record Saved(Map<Count, Long> counts, Map<Spread, byte[]> spreads, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cause> causes) {}
+
+    /** Failed calls whose messages differ only in their numbers, and one of those messages. */
+    public record Cause(long calls, String example) {}
 
     private static final int DIGITS = 2;
+    private static final CharMatcher NUMERALS = CharMatcher.inRange('0', '9');
+    private static final int MAX_CAUSES = 200;
+    private static final String OTHER_CAUSES = "other causes";
 
     private final long[] counts = new long[Count.values().length];
     private final Map<Spread, Histogram> spreads = new EnumMap<>(Spread.class);
+    private final Map<String, Cause> causes = new HashMap<>();
 
     public void add(Count count, long amount) {
         counts[count.ordinal()] += amount;
@@ -74,7 +87,24 @@ public final class Tally {
         spread(spread).recordValue(value);
     }
 
+    public void add(Cause cause) {
+        String kind = NUMERALS.removeFrom(cause.example());
+        boolean fits = causes.size() < MAX_CAUSES || causes.containsKey(kind);
+        causes.merge(
+                fits ? kind : OTHER_CAUSES,
+                fits ? cause : new Cause(cause.calls(), OTHER_CAUSES),
+                (old, more) -> new Cause(old.calls() + more.calls(), old.example()));
+    }
+
+    /** The commonest first. */
+    public List<Cause> causes() {
+        return causes.values().stream()
+                .sorted(Comparator.comparingLong(Cause::calls).reversed())
+                .toList();
+    }
+
     public void add(Tally other) {
+        other.causes().forEach(this::add);
         Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
         other.spreads.forEach((spread, histogram) -> spread(spread).add(histogram));
     }
@@ -100,7 +130,7 @@ public final class Tally {
     }
 
     Saved save() {
-        Saved saved = new Saved(new EnumMap<>(Count.class), new EnumMap<>(Spread.class));
+        Saved saved = new Saved(new EnumMap<>(Count.class), new EnumMap<>(Spread.class), causes());
         for (Count count : Count.values()) {
             saved.counts().put(count, count(count));
         }
@@ -115,6 +145,7 @@ public final class Tally {
     static Tally of(Saved saved) {
         Tally tally = new Tally();
         saved.counts().forEach(tally::add);
+        saved.causes().forEach(tally::add);
         saved.spreads().forEach((spread, bytes) -> {
             try {
                 tally.spread(spread).add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
