@@ -65,7 +65,10 @@ public final class Tally {
     }
 
     /** The form in a file: each histogram in HdrHistogram's compressed encoding. */
-    record Saved(Map<Count, Long> counts, Map<Spread, byte[]> spreads, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cause> causes) {}
+    record Saved(
+            Map<Count, Long> counts,
+            Map<Spread, byte[]> spreads,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cause> causes) {}
 
     /** Failed calls whose messages differ only in their numbers, and one of those messages. */
     public record Cause(long calls, String example) {}
