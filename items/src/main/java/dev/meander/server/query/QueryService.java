@@ -24,6 +24,7 @@ import dev.meander.protocol.GrantMeter;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.Outlines;
 import dev.meander.protocol.RowGroup;
+import dev.meander.protocol.Version4Shapes;
 import dev.meander.protocol.Wire;
 import dev.meander.server.base.Caller;
 import dev.meander.server.base.Services;
@@ -443,6 +444,7 @@ public final class QueryService {
             if (request.getWithoutValues() && fetched.hasDeparted()) {
                 fetched.getDepartedBuilder().clearValue();
             }
+            Version4Shapes.judge(request, place, fetched);
             Fetched result = fetched.build();
             reply.addResults(result);
             bytes += result.getSerializedSize();
