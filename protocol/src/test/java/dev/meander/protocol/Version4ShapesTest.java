@@ -18,14 +18,30 @@ class Version4ShapesTest {
     private static final ByteString OUTLINE = ByteString.copyFromUtf8("an outline");
     private static final ByteString FIELDS = ByteString.copyFrom(Attributes.of(Map.of("fine", 35), false));
     private static final ByteString MARKED = Outlines.mark(OUTLINE.size()).concat(FIELDS);
-    private static final Place PLACE = Place.newBuilder().setCell(1).setVersion(7).build();
-    private static final WireItem POINT = WireItem.newBuilder().setVersion(7).setValue(VALUE).setAttributes(FIELDS).build();
-    private static final WireItem SHAPE = POINT.toBuilder().setValue(VALUE.concat(OUTLINE)).setAttributes(MARKED).build();
+    private static final Place PLACE =
+            Place.newBuilder().setCell(1).setVersion(7).build();
+    private static final WireItem POINT = WireItem.newBuilder()
+            .setVersion(7)
+            .setValue(VALUE)
+            .setAttributes(FIELDS)
+            .build();
+    private static final WireItem SHAPE = POINT.toBuilder()
+            .setValue(VALUE.concat(OUTLINE))
+            .setAttributes(MARKED)
+            .build();
 
     @Test
     void aSearchThatChasesAShapeGetsItsPoint() {
-        assertThat(fetched(PLACE, Fetched.newBuilder().setItem(SHAPE)).getFetchReply().getResults(0).getItem()).isEqualTo(POINT);
-        assertThat(fetched(PLACE, Fetched.newBuilder().setDeparted(SHAPE)).getFetchReply().getResults(0).getDeparted()).isEqualTo(POINT);
+        assertThat(fetched(PLACE, Fetched.newBuilder().setItem(SHAPE))
+                        .getFetchReply()
+                        .getResults(0)
+                        .getItem())
+                .isEqualTo(POINT);
+        assertThat(fetched(PLACE, Fetched.newBuilder().setDeparted(SHAPE))
+                        .getFetchReply()
+                        .getResults(0)
+                        .getDeparted())
+                .isEqualTo(POINT);
     }
 
     @Test
@@ -34,8 +50,13 @@ class Version4ShapesTest {
         listing.getLocateReplyBuilder().addPlaces(PLACE).setFormer(PLACE);
         Version4Shapes.hide(listing);
 
-        for (Place place : List.of(listing.getLocateReply().getPlaces(0), listing.getLocateReply().getFormer())) {
-            assertThat(fetched(place, Fetched.newBuilder().setItem(POINT)).getFetchReply().getResults(0).getItem()).isEqualTo(POINT);
+        for (Place place : List.of(
+                listing.getLocateReply().getPlaces(0), listing.getLocateReply().getFormer())) {
+            assertThat(fetched(place, Fetched.newBuilder().setItem(POINT))
+                            .getFetchReply()
+                            .getResults(0)
+                            .getItem())
+                    .isEqualTo(POINT);
             assertRefused(fetched(place, Fetched.newBuilder().setItem(SHAPE)));
             assertRefused(fetched(place, Fetched.newBuilder().setDeparted(SHAPE)));
         }
@@ -43,7 +64,8 @@ class Version4ShapesTest {
 
     @Test
     void anExportThatListedAnItemBeforeTheUpgradeIsRefusedItsShape() {
-        assertRefused(fetched(PLACE.toBuilder().setVersion(6).build(), Fetched.newBuilder().setItem(SHAPE)));
+        assertRefused(fetched(
+                PLACE.toBuilder().setVersion(6).build(), Fetched.newBuilder().setItem(SHAPE)));
     }
 
     @Test
