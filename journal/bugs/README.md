@@ -461,4 +461,5 @@ labelled them all. Those that are still open are among the [known issues](../../
 - [Writes behind a stranded change ended in doubt, long into an outage](writes-behind-a-stranded-change-ended-in-doubt.md)
 - [Writes before a salvage displaced the last row of an item](writes-displace-a-kept-row.md)
 - [Writes were refused in the seconds after a bulk import](writes-refused-after-an-import.md)
+- [A watch by a client of 0.6.0 missed a layer that was being restored](an-old-watch-misses-a-restored-layer.md)
 - [A few writes were refused as a zone returned](writes-refused-as-a-zone-returns.md)

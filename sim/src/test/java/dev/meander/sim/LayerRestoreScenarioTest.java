@@ -14,6 +14,12 @@ import dev.meander.client.Watch;
 import dev.meander.client.Write;
 import dev.meander.protocol.LayerNames;
 import dev.meander.sim.cluster.Machine;
+import dev.meander.protocol.Calls;
+import dev.meander.sim.world.SimLoop;
+import dev.meander.wire.Message;
+import dev.meander.wire.QueryRequest;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +77,27 @@ class LayerRestoreScenarioTest {
         call(stage, client -> client.endRestore(restore)).join();
         assertThat(layersFound(stage, ALL)).hasSize(LOCKERS).containsOnly("lockers");
         assertThat(restoreLocker(stage, LOCKERS, restore)).isCompletedExceptionally();
+    }
+
+    /** The request is what a watch of any release sends. So no client has to know that a layer can be hidden. */
+    @Test
+    void theServerItselfRefusesToListAllLayersForAWatch() {
+        Stage stage = new Stage(1, 3, Map.of());
+        stage.populate(BIKES);
+        long restore = DropScenarios.beginRestore(stage);
+        call(stage, client -> client.beginRestore(restore, "lockers")).join();
+        restoreLocker(stage, 0, restore).join();
+
+        SimLoop loop = new SimLoop(stage.cluster.network.add("raw", 0));
+        Calls calls = new Calls(loop, stage.cluster.network.attach(loop));
+        Message.Builder listing = Message.newBuilder()
+                .setQuery(QueryRequest.newBuilder().setRadiusM(21_000_000).setWindowMicros(0));
+        String server = stage.cluster.machines.getFirst().computer.address();
+        List<Message> replies = new ArrayList<>();
+        loop.at(stage.world.now(), () -> calls.call(server, listing, 5 * SECONDS, replies::add));
+        stage.cluster.await("a reply", 10, () -> !replies.isEmpty());
+
+        assertThat(replies.getFirst().getFailure().getMessage()).contains("lockers answers no reads");
     }
 
     private static void assertRefused(Stage stage, Function<AsyncClient, CompletableFuture<?>> request) {

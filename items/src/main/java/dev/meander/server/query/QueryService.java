@@ -300,11 +300,11 @@ public final class QueryService {
             return Wire.failed(Failure.Code.MISROUTED, "a lease ended during the search");
         }
         RestoreFence fence = ranges.fenceAgainst(request.getLayersList());
-        // A count by cell is corrected by the history, which hides nothing.
-        if (fence != null && (fence.onlyLayer().isEmpty() || request.getLayersCount() > 0 || request.hasGridZoom())) {
+        // Who asks for no notes, as a watch and a count by cell do, goes on by the history. That hides no layer.
+        boolean goesByHistory = request.getWindowMicros() == 0 || request.hasGridZoom();
+        if (fence != null && (fence.onlyLayer().isEmpty() || request.getLayersCount() > 0 || goesByHistory)) {
             return Message.newBuilder().setFailure(fence.noReads());
         }
-        reply.setHidesLayer(fence != null);
         boolean hasSome = reply.getAnsweredCount() > 0 || reply.hasGaveUpAtM();
         // A nearest search's rows may all be outdone by those on the disk, while any other's answer is final.
         int rounds = guessesItsReads(request) && waitedNanos < MAX_GUESSING_NANOS ? MAX_ROUNDS : 1;

@@ -1,8 +1,6 @@
 package dev.meander.client.internal.read;
 
-import dev.meander.client.ErrorCode;
 import dev.meander.client.Item;
-import dev.meander.client.internal.call.Errors;
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
 import dev.meander.client.internal.rows.Row;
@@ -33,13 +31,6 @@ public final class AllCopies implements Results {
         new Query(scope, new Trace(), search, copies, () -> onEnd.accept(copies.readTime)) {
             @Override
             void received(Ask ask, Message message) {
-                if (message.getQueryReply().getHidesLayer()) {
-                    // The history would go on from items that were never listed.
-                    scope.fail(Errors.onLoop(
-                            ErrorCode.UNAVAILABLE,
-                            "a watch of all layers cannot begin until `meander restore` is complete"));
-                    return;
-                }
                 copies.readTime = Math.max(copies.readTime, message.getCausalNanos());
                 super.received(ask, message);
             }
