@@ -1,8 +1,11 @@
 package dev.meander.bench.report;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -70,11 +73,11 @@ public final class Tally {
             Map<Spread, byte[]> spreads,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cause> causes) {}
 
-    /** Failed calls whose messages differ only in their numbers, and one of those messages. */
+    /** Failed calls whose messages differ only in numbers and names, and one of those messages. */
     public record Cause(long calls, String example) {}
 
     private static final int DIGITS = 2;
-    private static final CharMatcher NUMERALS = CharMatcher.inRange('0', '9');
+    private static final CharMatcher NAME_MARKS = CharMatcher.anyOf("0123456789/");
     private static final int MAX_CAUSES = 200;
     private static final String OTHER_CAUSES = "other causes";
 
@@ -91,7 +94,10 @@ public final class Tally {
     }
 
     public void add(Cause cause) {
-        String kind = NUMERALS.removeFrom(cause.example());
+        String kind = Splitter.on(' ')
+                .splitToStream(cause.example())
+                .filter(NAME_MARKS::matchesNoneOf)
+                .collect(joining(" "));
         boolean fits = causes.size() < MAX_CAUSES || causes.containsKey(kind);
         causes.merge(
                 fits ? kind : OTHER_CAUSES,

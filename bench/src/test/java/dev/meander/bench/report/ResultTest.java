@@ -24,11 +24,11 @@ class ResultTest {
     }
 
     @Test
-    void failuresOfShardsThatDifferOnlyInNumbersAreOneCause() throws IOException {
-        Result one = failing(new Cause(2, "range 7 has no leader"), new Cause(3, "the client is full"));
-        Result other = failing(new Cause(4, "range 1234 has no leader"));
+    void failuresOfShardsThatDifferOnlyInNamesAreOneCause() throws IOException {
+        Result one = failing(new Cause(2, "bikes/ab: range 7 has no leader"), new Cause(3, "the client is full"));
+        Result other = failing(new Cause(4, "shops/cd: range 1234 has no leader"));
         assertThat(one.merge(other).total().causes())
-                .containsExactly(new Cause(6, "range 7 has no leader"), new Cause(3, "the client is full"));
+                .containsExactly(new Cause(6, "bikes/ab: range 7 has no leader"), new Cause(3, "the client is full"));
     }
 
     @Test
