@@ -21,19 +21,19 @@ final class Election {
     private final long self;
     private final Log log;
     private final Ledger ledger;
-    private final Outbox outbox;
+    private final Mailer mailer;
     private final List<Long> granted = new ArrayList<>();
     private final List<Long> doubtful = new ArrayList<>();
     private boolean askDue = true;
     private boolean yielded;
     private int pausedTicks;
 
-    Election(Kind kind, long self, Log log, Ledger ledger, Outbox outbox) {
+    Election(Kind kind, long self, Log log, Ledger ledger, Mailer mailer) {
         this.kind = kind;
         this.self = self;
         this.log = log;
         this.ledger = ledger;
-        this.outbox = outbox;
+        this.mailer = mailer;
     }
 
     boolean isPreVote() {
@@ -93,7 +93,7 @@ final class Election {
                     && log.quorum().isVoter(replica)
                     && (!granted.contains(replica) || doubtful.contains(replica))) {
                 Message request =
-                        outbox.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica);
+                        mailer.message(isPreVote() ? RaftMessage.Type.PRE_VOTE : RaftMessage.Type.VOTE, replica);
                 request.term = term();
                 request.index = log.last();
                 request.logTerm = log.lastTerm();

@@ -18,7 +18,7 @@ final class Follower {
     private final long leader;
     private final Log log;
     private final Ledger ledger;
-    private final Outbox outbox;
+    private final Mailer mailer;
     private long matched;
     private long acknowledged;
     private boolean owesAcknowledgement;
@@ -40,11 +40,11 @@ final class Follower {
     /** It has had no room for some entries, and the leader does not know that they are missing. */
     private boolean dropped;
 
-    Follower(long leader, Log log, Ledger ledger, Outbox outbox) {
+    Follower(long leader, Log log, Ledger ledger, Mailer mailer) {
         this.leader = leader;
         this.log = log;
         this.ledger = ledger;
-        this.outbox = outbox;
+        this.mailer = mailer;
     }
 
     long leader() {
@@ -62,7 +62,7 @@ final class Follower {
 
     void onHeartbeat(Message heartbeat, boolean hasRoom) {
         round = Math.max(round, heartbeat.round);
-        Message reply = outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader);
+        Message reply = mailer.queue(RaftMessage.Type.HEARTBEAT_REPLY, leader);
         reply.round = heartbeat.round;
         if (accept(heartbeat)) {
             acknowledge(reply);
@@ -95,7 +95,7 @@ final class Follower {
             owesAcknowledgement = true;
             untold = append.third;
         } else {
-            reject(append, outbox.queue(RaftMessage.Type.APPEND_REPLY, leader));
+            reject(append, mailer.queue(RaftMessage.Type.APPEND_REPLY, leader));
         }
     }
 
@@ -125,7 +125,7 @@ final class Follower {
                 || log.termAt(log.commit()) != ledger.term()) {
             return null;
         }
-        SteadyFollower steady = new SteadyFollower(this, log, ledger, outbox);
+        SteadyFollower steady = new SteadyFollower(this, log, ledger, mailer);
         steady.receivedByThird = receivedByThird;
         for (Offer offer = offers.poll(); offer != null; offer = offers.poll()) {
             if (offer.needsThird) {
@@ -150,7 +150,7 @@ final class Follower {
 
     void flush(Output output) {
         if (untold != 0) {
-            Message word = outbox.message(RaftMessage.Type.RECEIVED, untold);
+            Message word = mailer.message(RaftMessage.Type.RECEIVED, untold);
             word.index = matched;
             output.send(word);
             untold = 0;
@@ -160,7 +160,7 @@ final class Follower {
             owesCommit = false;
             acknowledged = synced;
             owesAcknowledgement = synced < matched;
-            Message reply = outbox.message(RaftMessage.Type.APPEND_REPLY, leader);
+            Message reply = mailer.message(RaftMessage.Type.APPEND_REPLY, leader);
             acknowledge(reply);
             reply.commit = log.commit();
             output.send(reply);

@@ -10,13 +10,13 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Leads for one term: replicates, commits, confirms rounds and hands over. */
-final class Leader {
+final class Leader implements SteadyGuard.LeaderView {
     static final long MAX_APPEND_BYTES = 1 << 20;
 
     private final long self;
     private final Log log;
     private final Ledger ledger;
-    private final Outbox outbox;
+    private final Mailer mailer;
     private final @Nullable CommitGate gate;
     private final int electionTicks;
     private final long termStart;
@@ -40,7 +40,7 @@ final class Leader {
             long self,
             Log log,
             Ledger ledger,
-            Outbox outbox,
+            Mailer mailer,
             @Nullable CommitGate gate,
             int electionTicks,
             long round,
@@ -48,7 +48,7 @@ final class Leader {
         this.self = self;
         this.log = log;
         this.ledger = ledger;
-        this.outbox = outbox;
+        this.mailer = mailer;
         this.gate = gate;
         this.electionTicks = electionTicks;
         this.round = round;
@@ -61,7 +61,8 @@ final class Leader {
         termStart = append(ByteString.EMPTY, null, List.of());
     }
 
-    long termStart() {
+    @Override
+    public long termStart() {
         return termStart;
     }
 
@@ -69,11 +70,13 @@ final class Leader {
         return round;
     }
 
-    long confirmed() {
+    @Override
+    public long confirmed() {
         return confirmed;
     }
 
-    boolean transferring() {
+    @Override
+    public boolean transferring() {
         return successor != null;
     }
 
@@ -90,7 +93,8 @@ final class Leader {
         return valueOf(replica, log.last(), Progress::received);
     }
 
-    boolean isActive(long replica) {
+    @Override
+    public boolean isActive(long replica) {
         Progress follower = find(replica);
         return replica == self || (follower != null && tick - follower.heardTick < electionTicks);
     }
@@ -197,7 +201,7 @@ final class Leader {
         SteadyLeader.Other second = steady(followers[1], sent);
         return first == null || second == null || sent < termStart
                 ? null
-                : new SteadyLeader(this, log, ledger, outbox, offers, isGated(), sent, first, second);
+                : new SteadyLeader(this, log, ledger, mailer, offers, isGated(), sent, first, second);
     }
 
     private SteadyLeader.@Nullable Other steady(Progress follower, long sent) {
@@ -294,7 +298,7 @@ final class Leader {
         if (successor != null && handOverDue && successor.match() == log.last()) {
             handOverDue = false;
             finished |= retiring;
-            Message order = outbox.message(RaftMessage.Type.CAMPAIGN_NOW, successor.replica);
+            Message order = mailer.message(RaftMessage.Type.CAMPAIGN_NOW, successor.replica);
             order.round = round;
             output.send(order);
         }
@@ -345,7 +349,7 @@ final class Leader {
     private Message messageTo(Progress follower, RaftMessage.Type type) {
         long previous = Math.max(follower.previous(), log.base());
         follower.commitSent = log.commit();
-        Message message = outbox.message(type, follower.replica);
+        Message message = mailer.message(type, follower.replica);
         message.index = previous;
         message.logTerm = log.termAt(previous);
         message.commit = log.commit();

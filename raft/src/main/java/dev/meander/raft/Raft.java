@@ -17,19 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
     private final long self;
     private final Log log;
-    private final Ledger ledger;
-    private final Roles roles;
-
-    /** While there is one, the ledger and the role lack what it has done. */
-    private @Nullable Steady steady;
+    private final SteadyGuard guard;
 
     /** All of {@code state} is durable, and its base is committed and applied. A sole voter leads after one sync. */
     public Raft(
             long range, long self, RaftState state, Members membersAtBase, int electionTicks, RandomGenerator random) {
         this.self = self;
         log = new Log(state, membersAtBase);
-        ledger = new Ledger(log, state);
-        roles = new Roles(self, state.getTerm(), log, ledger, new Outbox(range, self, ledger), electionTicks, random);
+        guard = new SteadyGuard(range, self, log, state, electionTicks, random);
         if (isQuorumWith(self)) {
             campaign();
         }
@@ -43,9 +38,8 @@ public final class Raft {
     }
 
     public void tick() {
-        endSteady();
-        ledger.tick();
-        roles.tick();
+        guard.ledger().tick();
+        guard.roles().tick();
     }
 
     /**
@@ -55,13 +49,11 @@ public final class Raft {
      * @param beatTicks the longest time between two such signs from a leader that is well
      */
     public void heard(long replica, int ticksAgo, int beatTicks) {
-        endSteady();
-        roles.heard(replica, ticksAgo, beatTicks);
+        guard.roles().heard(replica, ticksAgo, beatTicks);
     }
 
     /** Takes back the heartbeat that the last tick made due, unless the follower's place in the log is unknown or a round waits for it. */
     public void spareHeartbeat(long replica) {
-        endSteady();
         if (leading() != null) {
             leading().spareHeartbeat(replica);
         }
@@ -69,7 +61,6 @@ public final class Raft {
 
     /** Holds until it is set again, or this replica stops leading. */
     public void setOffers(Offers offers) {
-        endSteady();
         if (leading() != null) {
             leading().setOffers(offers);
         }
@@ -77,78 +68,64 @@ public final class Raft {
 
     /** For every term that this replica comes to lead after this call. */
     public void setGate(CommitGate gate) {
-        roles.setGate(gate);
+        guard.roles().setGate(gate);
     }
 
     /** Has a leader ask its {@link CommitGate} again. */
     public void advanceCommit() {
-        endSteady();
         if (leading() != null) {
             leading().advanceCommit();
         }
     }
 
-    public void step(Message message) {
-        step(message, true);
+    public void receive(Message message) {
+        receive(message, true);
     }
 
     /**
      * Without room, a follower drops the message's entries, and does not ask for them again until it has room. Its leader
      * takes them for still on their way, so it sends no more than one window.
      */
-    public void step(Message message, boolean hasRoom) {
-        endSteady();
-        roles.step(message, hasRoom);
+    public void receive(Message message, boolean hasRoom) {
+        guard.roles().receive(message, hasRoom);
     }
 
     /** Whether it has dropped entries for lack of room, and has yet to ask for them again. */
     public boolean hasDroppedEntries() {
-        return roles.hasDroppedEntries();
+        return guard.hasDroppedEntries();
     }
 
     /** Emits everything that is due. A leader's appends leave in parallel with its own write. */
     public void flush(Output output) {
-        endSteady();
-        roles.flush(output);
+        guard.roles().flush(output);
     }
 
     /** The change with this token, and all before it, are synced. */
     public void persisted(long token) {
-        endSteady();
-        roles.persisted(token);
+        guard.roles().persisted(token);
     }
 
     /** Null unless it leads and is steady. The offers are those of the last {@link #setOffers}. */
     public @Nullable SteadyLeader steadyLeader() {
-        endSteady();
-        SteadyLeader leader = leading() == null ? null : leading().steady();
-        steady = leader;
-        return leader;
+        return guard.steadyLeader();
     }
 
     /** Null unless it follows and is steady. */
     public @Nullable SteadyFollower steadyFollower() {
-        endSteady();
-        SteadyFollower follower =
-                roles.following() == null ? null : roles.following().steady();
-        steady = follower;
-        return follower;
+        return guard.steadyFollower();
     }
 
     /** Null once the last one has ended. */
     public @Nullable Steady steady() {
-        return steady;
+        return guard.steady();
     }
 
     public boolean isSteady() {
-        return steady != null;
+        return guard.steady() != null;
     }
 
     public void endSteady() {
-        if (steady != null) {
-            steady.end();
-            steady = null;
-        }
+        guard.endSteady();
     }
 
     /**
@@ -156,16 +133,16 @@ public final class Raft {
      * the write of the new term vouches for the log.
      */
     public void synced(long term, long index) {
-        endSteady();
+        Ledger ledger = guard.ledger();
         if (term == ledger.term()) {
             ledger.synced(index);
-            roles.afterSync();
+            guard.roles().afterSync();
         }
     }
 
     /** For a checkpoint: the term, the vote, and the entries after {@code applied}. */
     public RaftState state(long applied) {
-        return ledger.stateAfter(applied);
+        return guard.stateAfter(applied);
     }
 
     /**
@@ -173,23 +150,21 @@ public final class Raft {
      * in a unanimous election. The doubt ends once it holds all that a leader has committed.
      */
     public boolean isDoubtful() {
-        return ledger.hasSavedDoubt();
+        return guard.hasSavedDoubt();
     }
 
     /** Counts its vote like a {@linkplain #isDoubtful doubtful} one until it has caught up, or for at most this long. */
     public void doubtFor(int ticks) {
-        endSteady();
-        ledger.doubtFor(ticks);
+        guard.ledger().doubtFor(ticks);
     }
 
     /** For an owner that has learnt by other means that nothing was lost. */
     public void endDoubt() {
-        ledger.endSavedDoubt();
+        guard.ledger().endSavedDoubt();
     }
 
     /** Returns the entry's index, or 0 if this replica does not lead or is handing over. */
     public long propose(ByteString command, List<DiskProgress> hearsay) {
-        endSteady();
         return leading() == null || leading().transferring() ? 0 : leading().append(command, null, hearsay);
     }
 
@@ -201,7 +176,6 @@ public final class Raft {
      *     configuration
      */
     public long proposeMembers(Members members) {
-        endSteady();
         if (leading() == null
                 || leading().transferring()
                 || !log.membersCommitted()
@@ -225,8 +199,7 @@ public final class Raft {
 
     /** Drops the entries up to an applied index, except those that no flush has yet handed to the disk. */
     public void compact(long index) {
-        endSteady();
-        log.compact(Math.min(index, Math.min(commit(), ledger.written())));
+        log.compact(Math.min(index, Math.min(commit(), guard.ledger().written())));
     }
 
     /**
@@ -234,29 +207,25 @@ public final class Raft {
      * snapshot is durable.
      */
     public void restore(long index, long term, Members members) {
-        endSteady();
         if (index <= commit()) {
             throw new IllegalArgumentException("snapshot " + index + " is not past commit " + commit());
         }
-        roles.beforeRestore(index, term);
-        ledger.restore(index, term, members);
+        guard.roles().beforeRestore(index, term);
+        guard.ledger().restore(index, term, members);
     }
 
     /** Seeks the next term at once, without a pre-vote and whether or not there is a leader. */
     public void campaign() {
-        endSteady();
-        roles.campaign();
+        guard.roles().campaign();
     }
 
     /** Stops leading, as if it had lost its majority. */
     public void stepDown() {
-        endSteady();
-        roles.stepDown();
+        guard.roles().stepDown();
     }
 
     /** Hands over to a voter once it has caught up, refusing proposals for at most an election time-out. */
     public void transferTo(long replica) {
-        endSteady();
         if (leading() != null) {
             leading().transferTo(replica);
         }
@@ -264,25 +233,25 @@ public final class Raft {
 
     /** Ends a transfer to that replica at the next tick, as if its time were up. */
     public void giveUpTransferTo(long replica) {
-        endSteady();
         if (leading() != null) {
             leading().giveUpTransferTo(replica);
         }
     }
 
     public boolean transferring() {
-        return leading() != null && leading().transferring();
+        SteadyGuard.LeaderView leader = guard.leaderView();
+        return leader != null && leader.transferring();
     }
 
     /** Returns a fresh round, which the next flush sends out; or 0 if this replica does not lead. */
     public long confirm() {
-        endSteady();
         return leading() == null ? 0 : leading().confirm();
     }
 
     /** The highest round that a quorum has acknowledged in this term. */
     public long confirmed() {
-        return leading() == null ? 0 : leading().confirmed();
+        SteadyGuard.LeaderView leader = guard.leaderView();
+        return leader == null ? 0 : leader.confirmed();
     }
 
     /** Whether this replica and that one alone are a quorum. */
@@ -296,21 +265,21 @@ public final class Raft {
     }
 
     public boolean isLeader() {
-        return leading() != null;
+        return guard.leaderView() != null;
     }
 
     /** The leader's replica id, or 0. */
     public long leader() {
-        return roles.leader();
+        return guard.leader();
     }
 
     public long term() {
-        return ledger.term();
+        return guard.term();
     }
 
     /** The replica that it has voted for in this term, or 0. */
     public long vote() {
-        return ledger.vote();
+        return guard.vote();
     }
 
     /** May be ahead of what this replica has synced. */
@@ -320,7 +289,6 @@ public final class Raft {
 
     /** For a leader: its commit index, or higher where a follower may have committed by its own sync. */
     public long commitAnywhere() {
-        endSteady();
         return Math.max(commit(), leading() == null ? 0 : leading().offered());
     }
 
@@ -352,7 +320,8 @@ public final class Raft {
 
     /** The index of this leader's opening entry, or 0 if this replica does not lead. */
     public long termStart() {
-        return leading() == null ? 0 : leading().termStart();
+        SteadyGuard.LeaderView leader = guard.leaderView();
+        return leader == null ? 0 : leader.termStart();
     }
 
     public long logBytes() {
@@ -366,19 +335,16 @@ public final class Raft {
 
     /** The size of the entries that are neither committed nor known to be synced. */
     public long unsyncedBytes() {
-        endSteady();
-        return log.bytes(Math.max(log.commit(), ledger.durable()), log.last());
+        return log.bytes(Math.max(log.commit(), guard.ledger().durable()), log.last());
     }
 
     /** The last index that this leader knows to be on a replica's disk. */
     public long match(long replica) {
-        endSteady();
         return leading() == null ? 0 : leading().match(replica);
     }
 
     /** The last index that this leader knows to be in a replica's log, synced or not. */
     public long received(long replica) {
-        endSteady();
         return leading() == null ? 0 : leading().received(replica);
     }
 
@@ -389,7 +355,8 @@ public final class Raft {
 
     /** Whether this leader has heard from a replica within an election time-out. */
     public boolean isActive(long replica) {
-        return leading() != null && leading().isActive(replica);
+        SteadyGuard.LeaderView leader = guard.leaderView();
+        return leader != null && leader.isActive(replica);
     }
 
     public boolean hasQuorum() {
@@ -403,19 +370,17 @@ public final class Raft {
 
     /** Whether a replica's next entry is compacted away. A member that this leader added starts so. */
     public boolean needsSnapshot(long replica) {
-        endSteady();
         return leading() != null && leading().needsSnapshot(replica);
     }
 
     /** Resumes probing from a snapshot's index. If the replica has not restored it, it will need one again. */
     public void snapshotSent(long replica, long index) {
-        endSteady();
         if (leading() != null) {
             leading().snapshotSent(replica, index);
         }
     }
 
     private @Nullable Leader leading() {
-        return roles.leading();
+        return guard.roles().leading();
     }
 }

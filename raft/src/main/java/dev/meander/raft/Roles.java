@@ -14,7 +14,7 @@ final class Roles {
     private final RandomGenerator random;
     private final Log log;
     private final Ledger ledger;
-    private final Outbox outbox;
+    private final Mailer mailer;
 
     // At most one role is set. None is while it waits to hear of a leader.
     private @Nullable Leader leading;
@@ -29,11 +29,11 @@ final class Roles {
     private boolean owesVote;
     private long lastRound;
 
-    Roles(long self, long savedTerm, Log log, Ledger ledger, Outbox outbox, int electionTicks, RandomGenerator random) {
+    Roles(long self, long savedTerm, Log log, Ledger ledger, Mailer mailer, int electionTicks, RandomGenerator random) {
         this.self = self;
         this.log = log;
         this.ledger = ledger;
-        this.outbox = outbox;
+        this.mailer = mailer;
         this.electionTicks = electionTicks;
         this.random = random;
         // It may have answered a leader just before it restarted. Term 1 never has a leader.
@@ -79,7 +79,7 @@ final class Roles {
         }
     }
 
-    void step(Message message, boolean hasRoom) {
+    void receive(Message message, boolean hasRoom) {
         switch (message.type) {
             case PRE_VOTE -> onPreVote(message);
             case VOTE -> onVote(message);
@@ -106,10 +106,10 @@ final class Roles {
 
     void flush(Output output) {
         ledger.flush(output);
-        outbox.flush(output);
+        mailer.flush(output);
         if (owesVote && ledger.termIsDurable()) {
             owesVote = false;
-            Message vote = outbox.message(RaftMessage.Type.VOTE_REPLY, ledger.vote());
+            Message vote = mailer.message(RaftMessage.Type.VOTE_REPLY, ledger.vote());
             vote.doubtful = ledger.isDoubtful();
             output.send(vote);
         }
@@ -187,7 +187,7 @@ final class Roles {
         if (!catchUpTo(message.term)) {
             // A replica whose term ran ahead gets no votes and takes no entries until the leader learns of it.
             if (message.type == RaftMessage.Type.HEARTBEAT) {
-                outbox.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.from).rejected = true;
+                mailer.queue(RaftMessage.Type.HEARTBEAT_REPLY, message.from).rejected = true;
             }
             return;
         }
@@ -196,7 +196,7 @@ final class Roles {
         }
         if (following == null) {
             dropRole();
-            following = new Follower(message.from, log, ledger, outbox);
+            following = new Follower(message.from, log, ledger, mailer);
             resetTimer();
         }
         if (loyalTicks != electionTicks) {
@@ -213,9 +213,9 @@ final class Roles {
     private void onPreVote(Message request) {
         int lead = log.compareEnd(request.index, request.logTerm);
         if (request.term <= ledger.term()) {
-            outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from).rejected = true;
+            mailer.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from).rejected = true;
         } else if (lead >= 0 && !isLoyal()) {
-            Message reply = outbox.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from);
+            Message reply = mailer.queue(RaftMessage.Type.PRE_VOTE_REPLY, request.from);
             reply.term = request.term;
             reply.doubtful = ledger.isDoubtful();
             if (election != null && outranks(request)) {
@@ -230,7 +230,7 @@ final class Roles {
             return;
         }
         if (!catchUpTo(request.term)) {
-            outbox.queue(RaftMessage.Type.VOTE_REPLY, request.from).rejected = true;
+            mailer.queue(RaftMessage.Type.VOTE_REPLY, request.from).rejected = true;
         } else if ((ledger.vote() == 0 || ledger.vote() == request.from)
                 && log.compareEnd(request.index, request.logTerm) >= 0) {
             ledger.set(ledger.term(), request.from);
@@ -265,7 +265,7 @@ final class Roles {
             ledger.set(ledger.term() + 1, self);
             owesVote = false;
         }
-        election = new Election(kind, self, log, ledger, outbox);
+        election = new Election(kind, self, log, ledger, mailer);
         advanceIfWon(election);
     }
 
@@ -279,7 +279,7 @@ final class Roles {
             dropRole();
             loyalTicks = 0;
             ledger.endDoubt();
-            leading = new Leader(self, log, ledger, outbox, gate, electionTicks, lastRound, attempt.granted());
+            leading = new Leader(self, log, ledger, mailer, gate, electionTicks, lastRound, attempt.granted());
         }
     }
 

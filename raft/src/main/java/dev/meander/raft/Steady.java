@@ -8,17 +8,17 @@ public abstract sealed class Steady permits SteadyLeader, SteadyFollower {
     public final long term;
 
     final Log log;
-    final Outbox outbox;
+    final Mailer mailer;
     long durable;
 
     private final Ledger ledger;
     private boolean ended;
 
     /** All of the log must have been handed to the disk. */
-    Steady(Log log, Ledger ledger, Outbox outbox) {
+    Steady(Log log, Ledger ledger, Mailer mailer) {
         this.log = log;
         this.ledger = ledger;
-        this.outbox = outbox;
+        this.mailer = mailer;
         this.term = ledger.term();
         this.durable = ledger.durable();
     }

@@ -14,8 +14,8 @@ public final class SteadyFollower extends Steady {
 
     private final Follower follower;
 
-    SteadyFollower(Follower follower, Log log, Ledger ledger, Outbox outbox) {
-        super(log, ledger, outbox);
+    SteadyFollower(Follower follower, Log log, Ledger ledger, Mailer mailer) {
+        super(log, ledger, mailer);
         this.follower = follower;
         this.leader = follower.leader();
     }
@@ -57,7 +57,7 @@ public final class SteadyFollower extends Steady {
 
     /** Tells the other follower how far this one has the log. */
     public Message wordTo(long third) {
-        Message word = outbox.message(RaftMessage.Type.RECEIVED, third);
+        Message word = mailer.message(RaftMessage.Type.RECEIVED, third);
         word.index = log.last();
         return word;
     }

@@ -57,13 +57,13 @@ public final class SteadyLeader extends Steady {
             Leader leader,
             Log log,
             Ledger ledger,
-            Outbox outbox,
+            Mailer mailer,
             Offers offers,
             boolean gated,
             long sent,
             Other first,
             Other second) {
-        super(log, ledger, outbox);
+        super(log, ledger, mailer);
         this.leader = leader;
         this.offers = offers;
         this.gated = gated;
@@ -140,7 +140,7 @@ public final class SteadyLeader extends Steady {
 
     private Message noticeTo(Other follower, long previous) {
         follower.commitSent = log.commit();
-        Message message = outbox.message(RaftMessage.Type.APPEND, follower.replica);
+        Message message = mailer.message(RaftMessage.Type.APPEND, follower.replica);
         message.index = previous;
         message.logTerm = term;
         message.commit = log.commit();

@@ -97,7 +97,7 @@ final class Group {
     }
 
     void deliver(RaftMessage message) {
-        raft(message.getTo()).step(Message.of(message));
+        raft(message.getTo()).receive(Message.of(message));
         settle();
     }
 
@@ -118,7 +118,7 @@ final class Group {
                     dropped.add(message);
                 } else {
                     delivered.add(message);
-                    raft(message.getTo()).step(Message.of(message), findsRoom.test(message));
+                    raft(message.getTo()).receive(Message.of(message), findsRoom.test(message));
                 }
             }
         }

@@ -233,7 +233,7 @@ class ReplicationTest {
         group.raft(1).campaign();
         group.settle();
         group.replica(1).diskStalled = true;
-        group.raft(1).step(Message.of(group.dropped.getLast()));
+        group.raft(1).receive(Message.of(group.dropped.getLast()));
         group.raft(1).setOffers(Offers.AFTER_ENTRIES);
 
         group.settle();

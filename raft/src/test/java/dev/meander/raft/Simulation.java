@@ -226,7 +226,7 @@ final class Simulation {
         carry(
                 message.getFrom(),
                 message.getTo(),
-                () -> replica(message.getTo()).raft.step(Message.of(message), !faulty || !chance(loss)));
+                () -> replica(message.getTo()).raft.receive(Message.of(message), !faulty || !chance(loss)));
     }
 
     private void carry(long from, long to, Runnable arrival) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.geo.Key;
 import dev.meander.protocol.Ids;
+import dev.meander.protocol.Wire;
 import dev.meander.server.config.Setting;
 import dev.meander.server.config.Settings;
 import dev.meander.server.range.core.Replica;
@@ -18,6 +19,7 @@ import dev.meander.sim.cluster.Machine;
 import dev.meander.sim.load.SimClient.Edit;
 import dev.meander.sim.world.SimNetwork.Weather;
 import dev.meander.wire.Message;
+import dev.meander.wire.Order;
 import dev.meander.wire.RaftMessage;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Leases after a restart, which may set a replica back or bring other settings. */
+/** Leases beside followers that commit ahead of their leader, and after a restart, which may set a replica back or bring other settings. */
 class RestartedReaderTest {
     private static final Point PLACE = new Point(48.85, 2.35);
     private static final Key KEY = key(bike(0), PLACE);
@@ -67,6 +69,39 @@ class RestartedReaderTest {
                         && message.getCommit() > before);
         stage.world.runFor(SECONDS);
         assertThat(ground(leader).applied()).isGreaterThan(before);
+        lose(stage, message -> false);
+        stage.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aFollowerCommitsAWriteAheadOfItsLeaderButNoSplit(long seed) {
+        Stage stage = new Stage(seed, 3, Map.of());
+        stage.cluster.network.setWeather(new Weather(2 * MILLIS, 0, 0));
+        stage.cluster.machines.forEach(machine -> machine.drive.syncNanos = 100 * MICROS);
+        stage.populate(200);
+        stage.rest();
+        Replica leader = ground(stage.leader(KEY));
+        List<Replica> followers = stage.cluster.running().stream()
+                .map(RestartedReaderTest::ground)
+                .filter(replica -> replica.self() != leader.self())
+                .toList();
+        long before = leader.applied();
+
+        lose(stage, message -> message.getRange() == leader.id() && isReply(message));
+        stage.client.write(List.of(Edit.put(bike(200), PLACE)), outcomes -> {});
+        stage.cluster.await("the write", 5, () -> followers.stream().allMatch(each -> each.applied() > before));
+        long written = leader.raft().lastIndex();
+        stage.cluster.order(Order.newBuilder()
+                .setRange(leader.id())
+                .setSplit(Order.Split.newBuilder().addKeys(Wire.of(KEY))));
+        stage.world.runFor(300 * MILLIS);
+
+        assertThat(leader.raft().commit()).isEqualTo(before);
+        assertThat(followers).allSatisfy(follower -> {
+            assertThat(follower.raft().lastIndex()).isGreaterThan(written);
+            assertThat(follower.raft().commit()).isEqualTo(written);
+        });
         lose(stage, message -> false);
         stage.finish();
     }

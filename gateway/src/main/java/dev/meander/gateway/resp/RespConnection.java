@@ -47,7 +47,7 @@ public final class RespConnection extends Connection {
     String name = "";
 
     private final Queue<Slot> slots = new ArrayDeque<>();
-    private final Outbox outbox = new Outbox(this);
+    private final ReplyBuffer replyBuffer = new ReplyBuffer(this);
     private final RunningKeys runningKeys = new RunningKeys();
     private int runningWeight;
     private boolean quitting;
@@ -127,7 +127,7 @@ public final class RespConnection extends Connection {
 
     @Override
     protected boolean busy() {
-        return !slots.isEmpty() || !outbox.isEmpty();
+        return !slots.isEmpty() || !replyBuffer.isEmpty();
     }
 
     @Override
@@ -243,9 +243,9 @@ public final class RespConnection extends Connection {
             release(next.reply.length);
             slots.remove();
         }
-        outbox.send(out);
+        replyBuffer.send(out);
         if (quitting && slots.isEmpty()) {
-            outbox.sendGathered();
+            replyBuffer.sendGathered();
             closeWhenSent();
         }
     }

@@ -53,7 +53,7 @@ public final class RangeMerge {
     private RangeMerge() {}
 
     /** Logs the intent, if the two are steady neighbours on the same servers, and keep their notes equally long. */
-    public static Step begin(RangeDescriptor left, RangeDescriptor right) {
+    public static Action begin(RangeDescriptor left, RangeDescriptor right) {
         boolean fits = RangeKind.of(left) == RangeKind.GROUND
                 && RangeKind.of(right) == RangeKind.GROUND
                 && Wire.span(right).start().equals(Wire.span(left).end())
@@ -66,21 +66,21 @@ public final class RangeMerge {
                 && nodes(right).equals(nodes(left));
         MergeIntent.Builder intent =
                 MergeIntent.newBuilder().setRight(right.getId()).setRightGeneration(right.getGeneration());
-        return fits ? Step.redescribe(left.toBuilder().setMerge(intent)) : Step.WAIT;
+        return fits ? Action.redescribe(left.toBuilder().setMerge(intent)) : Action.WAIT;
     }
 
     /** For the left range's leader. */
-    public static Step next(RangeDescriptor left, Facts facts) {
+    public static Action next(RangeDescriptor left, Facts facts) {
         RangeDescriptor right = facts.right;
         MergeIntent intent = left.getMerge();
         return switch (State.of(left)) {
-            case NONE, FROZEN -> Step.WAIT;
+            case NONE, FROZEN -> Action.WAIT;
             case ABSORBING -> {
                 if (right != null && facts.frozenNodes.containsAll(nodes(left))) {
                     yield absorb(left, right);
                 }
                 yield facts.overdue
-                        ? Step.redescribe(
+                        ? Action.redescribe(
                                 left.toBuilder().setMerge(intent.toBuilder().setAbandoned(true)))
                         : signal(left, MergeSignal.Kind.FREEZE);
             }
@@ -88,25 +88,25 @@ public final class RangeMerge {
                 right != null
                                 && right.getGeneration() > intent.getRightGeneration()
                                 && right.getFrozenInto() != left.getId()
-                        ? Step.redescribe(left.toBuilder().clearMerge())
+                        ? Action.redescribe(left.toBuilder().clearMerge())
                         : signal(left, MergeSignal.Kind.THAW);
         };
     }
 
     /** For the right range's leader, on a request to freeze or to thaw. Either may come late, or twice. */
-    public static Step answer(RangeDescriptor right, MergeSignal signal) {
+    public static Action answer(RangeDescriptor right, MergeSignal signal) {
         boolean untouched = right.getGeneration() == signal.getRightGeneration();
         if (signal.getKind() == MergeSignal.Kind.FREEZE) {
             return untouched
-                    ? Step.redescribe(
+                    ? Action.redescribe(
                             right.toBuilder().setFrozenInto(signal.getLeft()).setFrozenAt(signal.getLeftGeneration()))
-                    : Step.WAIT;
+                    : Action.WAIT;
         }
         boolean frozen =
                 right.getFrozenInto() == signal.getLeft() && right.getGeneration() == signal.getRightGeneration() + 1;
         return untouched || frozen
-                ? Step.redescribe(right.toBuilder().clearFrozenInto().clearFrozenAt())
-                : Step.WAIT;
+                ? Action.redescribe(right.toBuilder().clearFrozenInto().clearFrozenAt())
+                : Action.WAIT;
     }
 
     /** Whether the replica of the left range that has this descriptor may yet absorb the frozen one beside it. */
@@ -121,7 +121,7 @@ public final class RangeMerge {
         return nodes;
     }
 
-    private static Step absorb(RangeDescriptor left, RangeDescriptor right) {
+    private static Action absorb(RangeDescriptor left, RangeDescriptor right) {
         checkState(
                 right.getFrozenInto() == left.getId() && right.getFrozenAt() == left.getGeneration(),
                 "range %s is not frozen for this merge",
@@ -131,7 +131,7 @@ public final class RangeMerge {
         RangeDescriptor highest = left.toBuilder()
                 .setRetentionMs(Math.max(left.getRetentionMs(), right.getRetentionMs()))
                 .build();
-        return new Step.Propose(Command.newBuilder()
+        return new Action.Propose(Command.newBuilder()
                 .setMerge(Wire.withRetention(highest, Wire.retentionMs(left))
                         .clearMerge()
                         .setSpan(left.getSpan().toBuilder()
@@ -145,8 +145,8 @@ public final class RangeMerge {
                 .build());
     }
 
-    private static Step signal(RangeDescriptor left, MergeSignal.Kind kind) {
-        return new Step.Signal(MergeSignal.newBuilder()
+    private static Action signal(RangeDescriptor left, MergeSignal.Kind kind) {
+        return new Action.Signal(MergeSignal.newBuilder()
                 .setKind(kind)
                 .setLeft(left.getId())
                 .setLeftGeneration(left.getGeneration())

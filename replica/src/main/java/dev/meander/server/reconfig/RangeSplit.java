@@ -17,7 +17,7 @@ public final class RangeSplit {
     private RangeSplit() {}
 
     /** Cuts at those of the keys that lie inside the range, or at an even choice of them if they are too many. */
-    public static Step begin(RangeDescriptor range, List<Key> keys, LongSupplier newIds) {
+    public static Action begin(RangeDescriptor range, List<Key> keys, LongSupplier newIds) {
         Span span = Wire.span(range);
         RangeKind kind = RangeKind.of(range);
         List<Key> inside = keys.stream()
@@ -27,7 +27,7 @@ public final class RangeSplit {
                 .distinct()
                 .toList();
         if (inside.isEmpty() || kind == RangeKind.CONTROL || !Reconfiguration.isSteady(range)) {
-            return Step.WAIT;
+            return Action.WAIT;
         }
         int cuts = Math.min(inside.size(), MAX_CUTS);
         SplitCommand.Builder split = SplitCommand.newBuilder();
@@ -44,6 +44,6 @@ public final class RangeSplit {
             split.addParts(part);
             start = end;
         }
-        return new Step.Propose(Command.newBuilder().setSplit(split).build());
+        return new Action.Propose(Command.newBuilder().setSplit(split).build());
     }
 }

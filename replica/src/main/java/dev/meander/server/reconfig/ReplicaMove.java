@@ -62,7 +62,7 @@ public final class ReplicaMove {
     private ReplicaMove() {}
 
     /** Logs the intent, if the order fits the range, which must be steady. */
-    public static Step begin(RangeDescriptor range, Order.Move move, long minVoters) {
+    public static Action begin(RangeDescriptor range, Order.Move move, long minVoters) {
         checkState(Reconfiguration.isSteady(range), "range %s is not steady", range.getId());
         long leaving = Wire.replicaOn(range, move.getRemove());
         boolean adds = move.getAdd() != 0;
@@ -72,28 +72,28 @@ public final class ReplicaMove {
                         ? Wire.replicaOn(range, move.getAdd()) == 0
                         : range.getMembers().getVotersCount() > minVoters);
         long joining = adds ? Ids.replica(move.getAdd(), range.getGeneration() + 1) : 0;
-        return fits ? Step.redescribe(range.toBuilder().setJoining(joining).setLeaving(leaving)) : Step.WAIT;
+        return fits ? Action.redescribe(range.toBuilder().setJoining(joining).setLeaving(leaving)) : Action.WAIT;
     }
 
-    /** {@code leader} is the replica that is to take the step. */
-    public static Step next(RangeDescriptor range, long leader, Learner learner) {
+    /** {@code leader} is the replica that is to take the action. */
+    public static Action next(RangeDescriptor range, long leader, Learner learner) {
         Members members = range.getMembers();
         RangeDescriptor.Builder cleared = range.toBuilder().clearJoining().clearLeaving();
         return switch (State.of(range)) {
-            case NONE -> Step.WAIT;
+            case NONE -> Action.WAIT;
             case INTENDED -> change(members.toBuilder().addLearners(range.getJoining()));
             case CATCHING_UP ->
                 switch (learner) {
-                    case BEHIND -> Step.WAIT;
+                    case BEHIND -> Action.WAIT;
                     case CAUGHT_UP -> swap(range, leader);
-                    case LOST -> Step.redescribe(cleared);
+                    case LOST -> Action.redescribe(cleared);
                 };
             case REMOVING -> swap(range, leader);
             case JOINT -> change(members.toBuilder().clearOldVoters());
-            case DONE -> Step.redescribe(cleared.setMoves(range.getMoves() + (range.getLeaving() == 0 ? 0 : 1)));
+            case DONE -> Action.redescribe(cleared.setMoves(range.getMoves() + (range.getLeaving() == 0 ? 0 : 1)));
             case ABANDONED ->
                 range.getReadersList().contains(members.getLearners(0))
-                        ? Step.WAIT
+                        ? Action.WAIT
                         : change(members.toBuilder().clearLearners());
         };
     }
@@ -113,26 +113,26 @@ public final class ReplicaMove {
         return replica - Ids.replica(Ids.nodeOf(replica), 0);
     }
 
-    private static Step swap(RangeDescriptor range, long leader) {
+    private static Action swap(RangeDescriptor range, long leader) {
         if (range.getLeaving() != leader) {
             return range.getReadersList().contains(range.getLeaving())
-                    ? Step.WAIT
+                    ? Action.WAIT
                     : enterJoint(range.getMembers(), range.getLeaving());
         }
         // A lone voter has nobody to hand over to until the newcomer has a vote.
         return range.getJoining() != 0 && range.getMembers().getVotersCount() == 1
                 ? enterJoint(range.getMembers(), 0)
-                : new Step.HandOver();
+                : new Action.HandOver();
     }
 
-    private static Step enterJoint(Members members, long leaving) {
+    private static Action enterJoint(Members members, long leaving) {
         List<Long> voters = new ArrayList<>(members.getVotersList());
         voters.remove(Long.valueOf(leaving));
         voters.addAll(members.getLearnersList());
         return change(Members.newBuilder().addAllVoters(voters).addAllOldVoters(members.getVotersList()));
     }
 
-    private static Step change(Members.Builder members) {
-        return new Step.ChangeMembers(members.build());
+    private static Action change(Members.Builder members) {
+        return new Action.ChangeMembers(members.build());
     }
 }

@@ -1,7 +1,7 @@
 /**
  * How a range changes its members and its borders. Each protocol is a state machine whose state is the range's
  * replicated descriptor, so a new leader carries on where the last stopped. Nothing here does I/O: a leader passes in
- * the descriptor and what it knows, and gets back a {@link dev.meander.server.reconfig.Step} to take. It takes the next
+ * the descriptor and what it knows, and gets back a {@link dev.meander.server.reconfig.Action} to take. It takes the next
  * only once it has applied the last.
  *
  * <h2>Move ({@link dev.meander.server.reconfig.ReplicaMove})</h2>

@@ -140,7 +140,7 @@ final class TestReplica implements Member, Output, LeaseHolder.Owner, LeaseGrant
         link.echoNanos = batch.getSentNanos();
         for (RaftMessage wire : batch.getRaftList()) {
             Message message = Message.of(wire);
-            raft.step(message);
+            raft.receive(message);
             quiescence.received(message, ticks);
             complete = Math.max(complete, message.complete);
         }

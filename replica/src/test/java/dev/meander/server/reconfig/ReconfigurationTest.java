@@ -39,16 +39,16 @@ class ReconfigurationTest {
                 .build();
     }
 
-    /** The descriptor once the step's entry has been applied. */
-    private static RangeDescriptor after(RangeDescriptor range, Step step) {
-        return switch (step) {
-            case Step.Propose(var command) -> command.hasMerge() ? command.getMerge() : command.getRedescribe();
-            case Step.ChangeMembers(var members) ->
+    /** The descriptor once the action's entry has been applied. */
+    private static RangeDescriptor after(RangeDescriptor range, Action action) {
+        return switch (action) {
+            case Action.Propose(var command) -> command.hasMerge() ? command.getMerge() : command.getRedescribe();
+            case Action.ChangeMembers(var members) ->
                 range.toBuilder()
                         .setMembers(members)
                         .setGeneration(range.getGeneration() + 1)
                         .build();
-            default -> throw new AssertionError("logs nothing: " + step);
+            default -> throw new AssertionError("logs nothing: " + action);
         };
     }
 
@@ -94,10 +94,10 @@ class ReconfigurationTest {
                     .clearLeaving()
                     .build();
 
-            assertThat(ReplicaMove.next(range, A, Learner.BEHIND)).isEqualTo(Step.WAIT);
-            assertThat(ReplicaMove.next(reading, A, Learner.CAUGHT_UP)).isEqualTo(Step.WAIT);
-            assertThat(ReplicaMove.next(abandoned, A, Learner.BEHIND)).isEqualTo(Step.WAIT);
-            assertThat(ReplicaMove.next(range, C, Learner.CAUGHT_UP)).isEqualTo(new Step.HandOver());
+            assertThat(ReplicaMove.next(range, A, Learner.BEHIND)).isEqualTo(Action.WAIT);
+            assertThat(ReplicaMove.next(reading, A, Learner.CAUGHT_UP)).isEqualTo(Action.WAIT);
+            assertThat(ReplicaMove.next(abandoned, A, Learner.BEHIND)).isEqualTo(Action.WAIT);
+            assertThat(ReplicaMove.next(range, C, Learner.CAUGHT_UP)).isEqualTo(new Action.HandOver());
         }
 
         @Test
@@ -111,7 +111,7 @@ class ReconfigurationTest {
         @Test
         void refuseOrdersThatDoNotFit() {
             assertThat(List.of(order(2, 3), order(4, 5), order(0, 3), order(0, 0)))
-                    .allMatch(order -> ReplicaMove.begin(LEFT, order, 3).equals(Step.WAIT));
+                    .allMatch(order -> ReplicaMove.begin(LEFT, order, 3).equals(Action.WAIT));
             assertThatIllegalStateException().isThrownBy(() -> ReplicaMove.begin(range, order(5, 2), 3));
         }
     }
@@ -126,13 +126,13 @@ class ReconfigurationTest {
         private final MergeSignal thaw = signal(abandoned, frozen);
 
         private static MergeSignal signal(RangeDescriptor left, RangeDescriptor right) {
-            return ((Step.Signal) RangeMerge.next(left, new Facts(right, Set.of(), false))).signal();
+            return ((Action.Signal) RangeMerge.next(left, new Facts(right, Set.of(), false))).signal();
         }
 
         @Test
         void needTheFreezeOnEveryServer() {
             assertThat(RangeMerge.next(left, new Facts(frozen, Set.of(1L, 2L), false)))
-                    .isEqualTo(new Step.Signal(freeze));
+                    .isEqualTo(new Action.Signal(freeze));
 
             RangeDescriptor merged = after(left, RangeMerge.next(left, new Facts(frozen, Set.of(1L, 2L, 3L), false)));
 
@@ -157,9 +157,9 @@ class ReconfigurationTest {
                 RangeDescriptor merging = after(one, RangeMerge.begin(one, other));
                 RangeDescriptor still = after(other, RangeMerge.answer(other, signal(merging, other)));
 
-                Step step = RangeMerge.next(merging, new Facts(still, Set.of(1L, 2L, 3L), false));
+                Action action = RangeMerge.next(merging, new Facts(still, Set.of(1L, 2L, 3L), false));
 
-                assertThat(after(merging, step).getFounding()).isEqualTo(Math.max(2, epoch));
+                assertThat(after(merging, action).getFounding()).isEqualTo(Math.max(2, epoch));
             }
         }
 
@@ -168,7 +168,7 @@ class ReconfigurationTest {
             RangeDescriptor thawed = after(frozen, RangeMerge.answer(frozen, thaw));
 
             assertThat(RangeMerge.next(abandoned, new Facts(frozen, Set.of(1L, 2L, 3L), true)))
-                    .isEqualTo(new Step.Signal(thaw));
+                    .isEqualTo(new Action.Signal(thaw));
             assertThat(List.of(
                             thawed, after(abandoned, RangeMerge.next(abandoned, new Facts(thawed, Set.of(), false)))))
                     .allMatch(Reconfiguration::isSteady);
@@ -178,7 +178,7 @@ class ReconfigurationTest {
         void ignoreAFreezeThatComesAfterItsThaw() {
             RangeDescriptor thawed = after(RIGHT, RangeMerge.answer(RIGHT, thaw));
 
-            assertThat(RangeMerge.answer(thawed, freeze)).isEqualTo(Step.WAIT);
+            assertThat(RangeMerge.answer(thawed, freeze)).isEqualTo(Action.WAIT);
         }
 
         @Test
@@ -187,7 +187,7 @@ class ReconfigurationTest {
             RangeDescriptor again = after(LEFT, RangeMerge.begin(LEFT, thawed));
             RangeDescriptor refrozen = after(thawed, RangeMerge.answer(thawed, signal(again, thawed)));
 
-            assertThat(RangeMerge.answer(refrozen, thaw)).isEqualTo(Step.WAIT);
+            assertThat(RangeMerge.answer(refrozen, thaw)).isEqualTo(Action.WAIT);
         }
 
         @Test
@@ -197,7 +197,7 @@ class ReconfigurationTest {
                     .build();
 
             assertThat(List.of(elsewhere, frozen, LEFT, range(9, Span.HOMES, 1)))
-                    .allMatch(right -> RangeMerge.begin(LEFT, right).equals(Step.WAIT));
+                    .allMatch(right -> RangeMerge.begin(LEFT, right).equals(Action.WAIT));
         }
     }
 
@@ -206,8 +206,9 @@ class ReconfigurationTest {
         List<Key> keys = LongStream.rangeClosed(0, 1500)
                 .mapToObj(cell -> new Key(1500 - cell, 0))
                 .toList();
-        Step step = RangeSplit.begin(LEFT, keys, new AtomicLong(100)::incrementAndGet);
-        List<RangeDescriptor> parts = ((Step.Propose) step).command().getSplit().getPartsList();
+        Action action = RangeSplit.begin(LEFT, keys, new AtomicLong(100)::incrementAndGet);
+        List<RangeDescriptor> parts =
+                ((Action.Propose) action).command().getSplit().getPartsList();
 
         assertThat(parts).hasSize(65).allMatch(part -> part.getGeneration() == LEFT.getGeneration() + 1);
         assertThat(parts)
@@ -220,6 +221,6 @@ class ReconfigurationTest {
             next = Wire.span(part).end();
         }
         assertThat(next).isEqualTo(BORDER);
-        assertThat(RangeSplit.begin(LEFT, List.of(Key.FIRST, BORDER), () -> 1)).isEqualTo(Step.WAIT);
+        assertThat(RangeSplit.begin(LEFT, List.of(Key.FIRST, BORDER), () -> 1)).isEqualTo(Action.WAIT);
     }
 }

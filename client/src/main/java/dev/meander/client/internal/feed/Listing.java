@@ -43,7 +43,7 @@ final class Listing {
         if (isToList(name)) {
             boolean known = has(name);
             Item old = rows.put(new Copy(name, item.version()), item);
-            bytes += Outbox.bytesOf(item) - (old == null ? 0 : Outbox.bytesOf(old));
+            bytes += EventQueue.bytesOf(item) - (old == null ? 0 : EventQueue.bytesOf(old));
             surplusRows += known && old == null ? 1 : 0;
         }
     }
@@ -52,7 +52,7 @@ final class Listing {
     void remove(SharedRecord record) {
         Item item = rows.remove(new Copy(record.name(), Rows.version(record.row, 0)));
         if (item != null) {
-            bytes -= Outbox.bytesOf(item);
+            bytes -= EventQueue.bytesOf(item);
             surplusRows -= has(record.name()) ? 1 : 0;
         }
     }
@@ -69,7 +69,7 @@ final class Listing {
     /** Takes out the row of the first name. */
     <T> T takeFirst(BiFunction<ItemName, Item, T> as) {
         Map.Entry<Copy, Item> row = requireNonNull(rows.pollFirstEntry());
-        bytes -= Outbox.bytesOf(row.getValue());
+        bytes -= EventQueue.bytesOf(row.getValue());
         return as.apply(row.getKey().name, row.getValue());
     }
 

@@ -121,7 +121,7 @@ final class PageBuilder {
             Item item = Item.ofStored(name, row, timeMillis.getAsLong());
             changes.add(new ItemChange(Op.PUT, item.layer(), item.id(), item.version(), item, instant(wallMicros)));
             storedBytes += row.length;
-            heapBytes += Outbox.bytesOf(item);
+            heapBytes += EventQueue.bytesOf(item);
         }
     }
 
@@ -195,7 +195,7 @@ final class PageBuilder {
             changes.add(
                     new ItemChange(op, name.layer(), name.id(), record.version(), null, instant(record.wallMicros())));
             storedBytes += record.length();
-            heapBytes += Outbox.bytesOf(null) + record.length();
+            heapBytes += EventQueue.bytesOf(null) + record.length();
         }
     }
 

@@ -32,7 +32,7 @@ final class Subscription {
     /** Its records of the round that is being dealt out. */
     final List<SharedRecord> inbox = new ArrayList<>(0);
 
-    private final Outbox outbox;
+    private final EventQueue queue;
     private final Crossings crossings;
     private final FeedPosition.Builder position;
 
@@ -50,12 +50,12 @@ final class Subscription {
 
     private @Nullable Listing listing;
 
-    Subscription(Scope scope, WatchSpec watch, FeedPosition.Builder position, boolean hadCursor, Outbox outbox) {
+    Subscription(Scope scope, WatchSpec watch, FeedPosition.Builder position, boolean hadCursor, EventQueue queue) {
         this.hadCursor = hadCursor;
         this.scope = scope;
         this.watch = watch;
         this.position = position;
-        this.outbox = outbox;
+        this.queue = queue;
         this.covering = new SpanSet(watch.covering());
         this.crossings = new Crossings(watch, covering, this::crossed);
         this.resumed = position.build();
@@ -132,7 +132,7 @@ final class Subscription {
     boolean take(long through) {
         for (SharedRecord record : inbox) {
             if (record.stored.time() > time) {
-                if (outbox.isFull()) {
+                if (queue.isFull()) {
                     inbox.clear();
                     return false;
                 }
@@ -157,18 +157,18 @@ final class Subscription {
 
     /** Gives the caller what there is, if it waits. That runs the caller's code. */
     void deliver(long nowNanos) {
-        if (!outbox.isEmpty()) {
-            outbox.flush();
-            outbox.leaveRoom();
+        if (!queue.isEmpty()) {
+            queue.flush();
+            queue.leaveRoom();
             countMemory();
-        } else if (goal == 0 && nowNanos - outbox.lastPageNanos() > QUIET_NANOS) {
+        } else if (goal == 0 && nowNanos - queue.lastPageNanos() > QUIET_NANOS) {
             moveTo(time);
-            outbox.offerCursor(this::cursor);
+            queue.offerCursor(this::cursor);
         }
     }
 
     boolean isDrained() {
-        return outbox.isEmpty();
+        return queue.isEmpty();
     }
 
     private void becomeReady() {
@@ -179,7 +179,7 @@ final class Subscription {
             moveTo(time);
             if (rows != null) {
                 FeedPosition.Builder at = position.clone();
-                outbox.add(rows, (name, item) -> {
+                queue.add(rows, (name, item) -> {
                     at.getWatchBuilder().setListed(name.toWire());
                     return eventOf(WatchEvent.Type.ENTER, null, item, FeedCursor.text(at.build()));
                 });
@@ -187,7 +187,7 @@ final class Subscription {
             listing = null;
             goal = 0;
             position.getWatchBuilder().clearListed();
-            outbox.add(new WatchEvent(WatchEvent.Type.READY, "", "", 0, null, Op.PUT, null, cursor()));
+            queue.add(new WatchEvent(WatchEvent.Type.READY, "", "", 0, null, Op.PUT, null, cursor()));
         } else if (scope.nanosLeft() <= 0) {
             scope.fail(Errors.onLoop(
                     ErrorCode.UNAVAILABLE,
@@ -220,7 +220,7 @@ final class Subscription {
         String fence = watch.search() == null ? watch.fences().get(zone) : null;
         if (type == WatchEvent.Type.LEAVE) {
             ItemName name = record.name();
-            outbox.add(new WatchEvent(
+            queue.add(new WatchEvent(
                     type,
                     name.layer(),
                     name.id(),
@@ -230,7 +230,7 @@ final class Subscription {
                     fence,
                     cursor()));
         } else {
-            outbox.add(eventOf(type, fence, record.item(), cursor()));
+            queue.add(eventOf(type, fence, record.item(), cursor()));
         }
     }
 
@@ -249,7 +249,7 @@ final class Subscription {
     }
 
     private void countMemory() {
-        long bytes = outbox.bytes() + (listing == null ? 0 : listing.bytes());
+        long bytes = queue.bytes() + (listing == null ? 0 : listing.bytes());
         if (bytes > scope.options.maxAnswerBytes()) {
             scope.fail(Errors.onLoop(
                     ErrorCode.TOO_LARGE,

@@ -25,7 +25,7 @@ public final class Watches implements SharedReader.Pool {
 
     private final Set<SharedReader> readers = new LinkedHashSet<>();
     private final Set<Subscription> suspended = new HashSet<>();
-    private final Outbox.Budget budget = new Outbox.Budget();
+    private final EventQueue.Budget budget = new EventQueue.Budget();
     private long nextStartNanos;
     private int count;
 
@@ -57,7 +57,7 @@ public final class Watches implements SharedReader.Pool {
         scope.onRelease(() -> count--);
         scope.giveUpPlace();
         LongConsumer subscribe = newest -> subscribe(
-                new Subscription(scope, watch, position, cursor != null, new Outbox(scope, pages, budget)),
+                new Subscription(scope, watch, position, cursor != null, new EventQueue(scope, pages, budget)),
                 newest,
                 pages);
         Runnable begin = () -> begin(scope, watch, position, subscribe);

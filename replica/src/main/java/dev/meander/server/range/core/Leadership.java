@@ -18,12 +18,12 @@ import dev.meander.server.range.history.HistoryLeader;
 import dev.meander.server.range.schedule.ProposalBatcher;
 import dev.meander.server.range.state.PostRestartRetention;
 import dev.meander.server.range.state.Retention;
+import dev.meander.server.reconfig.Action;
 import dev.meander.server.reconfig.Barriers;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.RangeSplit;
 import dev.meander.server.reconfig.Reconfiguration;
 import dev.meander.server.reconfig.ReplicaMove;
-import dev.meander.server.reconfig.Step;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Command;
 import dev.meander.wire.DiskProgress;
@@ -279,7 +279,8 @@ public final class Leadership {
         switch (order.getActionCase()) {
             case MOVE -> take(reconfigurer.beginMove(order.getMove()));
             case SPLIT -> split(keysFor(order.getSplit()));
-            case MERGE -> take(hasManyNotes(order.getMerge()) ? Step.WAIT : reconfigurer.beginMerge(order.getMerge()));
+            case MERGE ->
+                take(hasManyNotes(order.getMerge()) ? Action.WAIT : reconfigurer.beginMerge(order.getMerge()));
             case LEAD -> {
                 orderedSuccessor = OptionalLong.of(order.getLead());
                 handOverIfOrdered(services.loop().nanos());
@@ -394,17 +395,17 @@ public final class Leadership {
         return mayReshape() && Reconfiguration.isSteady(replica.descriptor());
     }
 
-    void take(Step step) {
-        checkState(mayReshape() || step instanceof Step.Wait, "range %s has a change under way", replica.id());
-        switch (step) {
-            case Step.Wait _ -> {}
-            case Step.HandOver _ -> handOverToLeave();
-            case Step.Signal(MergeSignal signal) ->
+    void take(Action action) {
+        checkState(mayReshape() || action instanceof Action.Wait, "range %s has a change under way", replica.id());
+        switch (action) {
+            case Action.Wait _ -> {}
+            case Action.HandOver _ -> handOverToLeave();
+            case Action.Signal(MergeSignal signal) ->
                 RangeMerge.nodes(replica.descriptor())
                         .forEach(node -> peers.to(node).addMerges(signal));
-            case Step.Propose(Command command) -> reshape(command);
-            case Step.ChangeMembers _ when isJointUnknownToAReader() -> {}
-            case Step.ChangeMembers(Members members) -> {
+            case Action.Propose(Command command) -> reshape(command);
+            case Action.ChangeMembers _ when isJointUnknownToAReader() -> {}
+            case Action.ChangeMembers(Members members) -> {
                 replica.quiescence.endEpochs();
                 reshapeIndex = Math.max(reshapeIndex, raft.proposeMembers(members));
                 replica.wake();
@@ -435,7 +436,7 @@ public final class Leadership {
 
     public void receive(MergeSignal signal, long sender) {
         if (signal.getKind() != MergeSignal.Kind.FROZEN) {
-            take(mayReshape() ? reconfigurer.answer(signal) : Step.WAIT);
+            take(mayReshape() ? reconfigurer.answer(signal) : Action.WAIT);
         } else if (reconfigurer.frozenOn(sender, signal)) {
             reviewDue = true;
             replica.wake();
@@ -486,7 +487,7 @@ public final class Leadership {
                 services.settings().nanos(Setting.RETENTION_MS));
         int due = retention.dueMillis(nowNanos);
         if (due != 0 && isSteady() && !replica.isHeld()) {
-            take(Step.redescribe(Wire.withRetention(replica.descriptor(), due)));
+            take(Action.redescribe(Wire.withRetention(replica.descriptor(), due)));
         }
         splitPolicy.tick(nowNanos, grantor.readMicros(nowNanos));
         reviewDue = true;
@@ -541,7 +542,7 @@ public final class Leadership {
         return complete;
     }
 
-    /** Takes the next step of whatever the descriptor says is in progress, whichever leader began it. */
+    /** Takes the next action of whatever the descriptor says is in progress, whichever leader began it. */
     private void review(long nowNanos) {
         take(reconfigurer.nextOfMerge(nowNanos));
         if (Reconfiguration.isPinned(replica.descriptor()) || !mayReshape()) {
@@ -551,7 +552,7 @@ public final class Leadership {
         take(readers == null ? reconfigurer.nextOfMove(nowNanos) : listReaders(readers));
     }
 
-    private Step listReaders(List<Long> readers) {
+    private Action listReaders(List<Long> readers) {
         RangeDescriptor range = replica.descriptor();
         for (long reader : range.getReadersList()) {
             if (!readers.contains(reader)) {
@@ -564,7 +565,7 @@ public final class Leadership {
                 }
             }
         }
-        return Step.redescribe(range.toBuilder().clearReaders().addAllReaders(readers));
+        return Action.redescribe(range.toBuilder().clearReaders().addAllReaders(readers));
     }
 
     private List<Key> keysFor(Order.Split split) {

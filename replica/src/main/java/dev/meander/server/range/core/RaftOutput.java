@@ -81,8 +81,7 @@ final class RaftOutput implements Output, StreamHost {
 
     private Offers offers() {
         // Only plain entries may commit unbeknown to the leader: it must know of a split before it grants again.
-        if (!raft.isLeader()
-                || replica.leadership().filter(Leadership::isSteady).isEmpty()) {
+        if (!raft.isLeader() || !keepsItsShape()) {
             return Offers.NONE;
         }
         // Only the leader knows whether a pair is recorded.
@@ -94,6 +93,10 @@ final class RaftOutput implements Output, StreamHost {
         }
         // Only readers are waited for.
         return replica.kind() == RangeKind.GROUND ? Offers.AFTER_ENTRIES : Offers.NONE;
+    }
+
+    private boolean keepsItsShape() {
+        return replica.leadership().filter(Leadership::isSteady).isPresent();
     }
 
     /**
@@ -184,9 +187,7 @@ final class RaftOutput implements Output, StreamHost {
 
     @Override
     public @Nullable SteadyLeader joinAsLeader() {
-        if (!mayJoin()
-                || replica.leadership().filter(Leadership::isSteady).isEmpty()
-                || (replica.pairGate.isOn() && !replica.pairGate.expectsAll())) {
+        if (!mayJoin() || !keepsItsShape() || (replica.pairGate.isOn() && !replica.pairGate.expectsAll())) {
             return null;
         }
         offers = offers();

@@ -12,10 +12,10 @@ import dev.meander.raft.Raft;
 import dev.meander.server.base.Member;
 import dev.meander.server.base.Services;
 import dev.meander.server.config.Setting;
+import dev.meander.server.reconfig.Action;
 import dev.meander.server.reconfig.RangeMerge;
 import dev.meander.server.reconfig.ReplicaMove;
 import dev.meander.server.reconfig.ReplicaMove.Learner;
-import dev.meander.server.reconfig.Step;
 import dev.meander.wire.MergeSignal;
 import dev.meander.wire.Order;
 import dev.meander.wire.RangeDescriptor;
@@ -50,7 +50,7 @@ final class Reconfigurer {
     /** The learner of this move, once its disk has refused the copy. */
     private long learnerWithoutRoom;
 
-    /** The learner has caught up once it has what was committed a step ago. */
+    /** The learner has caught up once it has what was committed at the last review. */
     private long learnerGoal = Long.MAX_VALUE;
 
     /** The servers that have the right range frozen on their disks, for the intent of {@link #mergeGeneration}. */
@@ -79,14 +79,14 @@ final class Reconfigurer {
         }
     }
 
-    Step beginMove(Order.Move move) {
+    Action beginMove(Order.Move move) {
         learnerWithoutRoom = 0;
         learnerHeardNanos = services.loop().nanos();
         learnerGoal = Long.MAX_VALUE;
         return ReplicaMove.begin(leader.descriptor(), move, services.settings().get(Setting.REPLICAS_MIN));
     }
 
-    Step nextOfMove(long nowNanos) {
+    Action nextOfMove(long nowNanos) {
         RangeDescriptor range = leader.descriptor();
         ReplicaMove.State state = ReplicaMove.State.of(range);
         Learner learner = state == ReplicaMove.State.CATCHING_UP ? watch(range.getJoining(), nowNanos) : Learner.BEHIND;
@@ -115,17 +115,17 @@ final class Reconfigurer {
                         : Learner.BEHIND;
     }
 
-    Step beginMerge(long rightId) {
+    Action beginMerge(long rightId) {
         Member right = localReplicas.apply(rightId);
         return right != null
                         && RangeMerge.nodes(leader.descriptor()).stream().allMatch(isFit::test)
                         && isFollowedByAll()
                         && services.loop().nanos() >= mergeRestEndNanos
                 ? RangeMerge.begin(leader.descriptor(), right.descriptor())
-                : Step.WAIT;
+                : Action.WAIT;
     }
 
-    Step nextOfMerge(long nowNanos) {
+    Action nextOfMerge(long nowNanos) {
         RangeDescriptor range = leader.descriptor();
         if (RangeMerge.State.of(range) != RangeMerge.State.ABSORBING) {
             ClusterMap.Route right =
@@ -139,15 +139,15 @@ final class Reconfigurer {
         }
         Member right = localReplicas.apply(range.getMerge().getRight());
         boolean overdue = nowNanos - mergeBeganNanos > MERGE_PATIENCE_NANOS;
-        Step step = RangeMerge.next(
+        Action action = RangeMerge.next(
                 range, new RangeMerge.Facts(right == null ? null : right.descriptor(), frozenNodes, overdue));
-        if (step instanceof Step.Propose(var command) && command.hasMerge()) {
+        if (action instanceof Action.Propose(var command) && command.hasMerge()) {
             services.counters().count(MERGES);
         } else if (overdue) {
             services.counters().count(MERGES_ABANDONED);
             mergeRestEndNanos = nowNanos + MERGE_REST_NANOS;
         }
-        return step;
+        return action;
     }
 
     /** A server has the freeze on its disk. Returns whether it was the last to report that. */
@@ -160,10 +160,10 @@ final class Reconfigurer {
     }
 
     /** As the leader of the right range. */
-    Step answer(MergeSignal signal) {
+    Action answer(MergeSignal signal) {
         return signal.getKind() == MergeSignal.Kind.THAW || isFollowedByAll()
                 ? RangeMerge.answer(leader.descriptor(), signal)
-                : Step.WAIT;
+                : Action.WAIT;
     }
 
     /** A merge needs every replica, and not just a majority. */

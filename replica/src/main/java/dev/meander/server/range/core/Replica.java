@@ -21,8 +21,8 @@ import dev.meander.server.range.health.Quarantine;
 import dev.meander.server.range.state.RangeState;
 import dev.meander.server.range.stream.FollowingStream;
 import dev.meander.server.range.stream.LeadingStream;
+import dev.meander.server.reconfig.Action;
 import dev.meander.server.reconfig.RangeMerge;
-import dev.meander.server.reconfig.Step;
 import dev.meander.server.transport.Peers;
 import dev.meander.wire.Declined;
 import dev.meander.wire.Failure;
@@ -372,7 +372,7 @@ public final class Replica implements Member {
 
     /** As leader, proposes the next generation of the descriptor. */
     public void redescribe(RangeDescriptor.Builder next) {
-        leadership().orElseThrow().take(Step.redescribe(next.setGeneration(descriptor.getGeneration())));
+        leadership().orElseThrow().take(Action.redescribe(next.setGeneration(descriptor.getGeneration())));
     }
 
     private void renewAfter(long arrivedNanos, Runnable onRenewed) {
@@ -436,7 +436,7 @@ public final class Replica implements Member {
             return;
         }
         settleAccount();
-        raft.step(message, account.admits(message));
+        raft.receive(message, account.admits(message));
         settleAccount();
         quiescence.received(message, peers.ticks());
         raftOutput.received(message);

@@ -132,7 +132,7 @@ class LogBudgetTest {
             account.settle(applied, stopped);
             boolean taken = account.admits(append);
             if (taken) {
-                raft.step(append);
+                raft.receive(append);
             }
             account.settle(applied, stopped);
             return taken;

@@ -300,7 +300,7 @@ final class ModelServer {
 
         @Override
         public void receive(Message message) {
-            raft.step(message, hasRoom);
+            raft.receive(message, hasRoom);
             wake();
         }
 

@@ -6,25 +6,25 @@ import dev.meander.wire.MergeSignal;
 import dev.meander.wire.RangeDescriptor;
 
 /** What a range's leader is to do next. */
-public sealed interface Step {
-    Step WAIT = new Wait();
+public sealed interface Action {
+    Action WAIT = new Wait();
 
     /** Nothing, until the descriptor or the facts change. */
-    record Wait() implements Step {}
+    record Wait() implements Action {}
 
     /** Log this command, which changes the descriptor. */
-    record Propose(Command command) implements Step {}
+    record Propose(Command command) implements Action {}
 
-    record ChangeMembers(Members members) implements Step {}
+    record ChangeMembers(Members members) implements Action {}
 
     /** Let another voter lead. */
-    record HandOver() implements Step {}
+    record HandOver() implements Action {}
 
     /** Tell every server of the range. */
-    record Signal(MergeSignal signal) implements Step {}
+    record Signal(MergeSignal signal) implements Action {}
 
     /** Logs the descriptor as the generation after the one that it still names. */
-    static Step redescribe(RangeDescriptor.Builder next) {
+    static Action redescribe(RangeDescriptor.Builder next) {
         return new Propose(Command.newBuilder()
                 .setRedescribe(next.setGeneration(next.getGeneration() + 1))
                 .build());

@@ -4,7 +4,7 @@ import dev.meander.wire.RaftMessage;
 import java.util.ArrayDeque;
 
 /** Addresses messages, and keeps the replies that need no sync until the next flush. */
-final class Outbox {
+final class Mailer {
     // Reached only while the owner holds flush back. Raft recovers from any lost message.
     private static final int MAX_QUEUED = 256;
 
@@ -13,7 +13,7 @@ final class Outbox {
     private final Ledger ledger;
     private final ArrayDeque<Message> queued = new ArrayDeque<>();
 
-    Outbox(long range, long self, Ledger ledger) {
+    Mailer(long range, long self, Ledger ledger) {
         this.range = range;
         this.self = self;
         this.ledger = ledger;

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The events of one watch that its caller has yet to ask for. */
-final class Outbox {
+final class EventQueue {
     private static final int PAGE_BYTES = 256 << 10;
 
     /** A watch stops reading when it holds so much. */
@@ -39,19 +39,19 @@ final class Outbox {
     /** What an event takes in memory, beyond its item. */
     private static final int EVENT_BYTES = 192;
 
-    /** The memory of all outboxes of a client. */
+    /** The memory of all queues of a client. */
     static final class Budget {
         /** A caller that takes no page for so long is stalled. */
         private static final long STALL_NANOS = 1_000_000_000L;
 
         /** Those past {@code MIN_BYTES}, as by a listing or one large value. */
-        private final Set<Outbox> large = new LinkedHashSet<>();
+        private final Set<EventQueue> large = new LinkedHashSet<>();
 
-        /** The large values, once for each outbox that holds one. Watches that share a reader share those arrays. */
+        /** The large values, once for each queue that holds one. Watches that share a reader share those arrays. */
         private final Multiset<Object> values = HashMultiset.create();
 
         private long bytes;
-        /** The sum over the outboxes, in which a shared value counts for each. */
+        /** The sum over the queues, in which a shared value counts for each. */
         private long unsharedBytes;
 
         private boolean checking;
@@ -64,9 +64,9 @@ final class Outbox {
         /** The last quarter cannot wait for a caller to prove stalled: those who have not read for longest give way. */
         private void leaveRoom(ClientOptions options) {
             while (isOver(options) && bytes > options.maxAnswerBytes() / 4 * 3) {
-                Optional<Outbox> slowest = large.stream()
-                        .filter(outbox -> !outbox.pages.isAwaited() && !outbox.scope.hasEnded())
-                        .min(Comparator.comparingLong(Outbox::lastPageNanos));
+                Optional<EventQueue> slowest = large.stream()
+                        .filter(queue -> !queue.pages.isAwaited() && !queue.scope.hasEnded())
+                        .min(Comparator.comparingLong(EventQueue::lastPageNanos));
                 if (slowest.isEmpty()) {
                     return;
                 }
@@ -74,8 +74,8 @@ final class Outbox {
             }
         }
 
-        private static void end(Outbox outbox) {
-            outbox.scope.fail(Errors.onLoop(
+        private static void end(EventQueue queue) {
+            queue.scope.fail(Errors.onLoop(
                     ErrorCode.OVERLOADED,
                     "the watch was not being read, and others need its memory (maxAnswerBytes); resume it"));
         }
@@ -87,9 +87,9 @@ final class Outbox {
             checking = true;
             loop.schedule(STALL_NANOS / 10, () -> {
                 checking = false;
-                for (Outbox outbox : List.copyOf(large)) {
-                    if (isOver(options) && loop.nanos() - outbox.lastPageNanos > STALL_NANOS) {
-                        end(outbox);
+                for (EventQueue queue : List.copyOf(large)) {
+                    if (isOver(options) && loop.nanos() - queue.lastPageNanos > STALL_NANOS) {
+                        end(queue);
                     }
                 }
                 check(loop, options);
@@ -111,7 +111,7 @@ final class Outbox {
     /** First items, each of which becomes an event only for its page. All at once would hold up the other watches. */
     private record Enters(Listing rows, BiFunction<ItemName, Item, WatchEvent> asEvent) {}
 
-    Outbox(Scope scope, PageQueue<WatchPage> pages, Budget budget) {
+    EventQueue(Scope scope, PageQueue<WatchPage> pages, Budget budget) {
         this.scope = scope;
         this.pages = pages;
         this.budget = budget;
@@ -152,7 +152,7 @@ final class Outbox {
         budget.leaveRoom(scope.options);
     }
 
-    /** Its share of what all outboxes take. */
+    /** Its share of what all queues take. */
     long bytes() {
         return bytes == 0 ? 0 : Math.round((double) bytes * budget.bytes / budget.unsharedBytes);
     }

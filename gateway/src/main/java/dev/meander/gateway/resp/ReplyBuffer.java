@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one connection's replies. A buffer that waits costs a few hundred bytes, and most replies have four, so those
  * that the caller is not reading are gathered into large buffers.
  */
-final class Outbox {
+final class ReplyBuffer {
     /** Many clients send a whole pipeline before they read, and would deadlock if the gateway stopped reading early. */
     private static final WriteBufferWaterMark UNREAD_REPLIES = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
@@ -20,7 +20,7 @@ final class Outbox {
     private ChannelFuture lastWrite;
     private @Nullable Bytes gathered;
 
-    Outbox(Connection connection) {
+    ReplyBuffer(Connection connection) {
         this.connection = connection;
         this.lastWrite = connection.channel.newSucceededFuture();
         connection.channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
