@@ -6,6 +6,9 @@ dependencies:
   - httpx-sse=0.4
   - geopandas-base=1
   - pyproj
+  - pyarrow-core
+  - libparquet
+  - python-duckdb=1
   # The solver may otherwise pair the newest libsqlite with an ancient sqlite, which overwrites it.
   - sqlite>=3.50
   - pytest=9

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.meander.client.Item;
 import dev.meander.client.MeanderClient;
 import dev.meander.client.Pages;
+import dev.meander.client.Search;
 import dev.meander.transfer.Format;
 import dev.meander.transfer.ItemWriter.Width;
 import dev.meander.transfer.PageWriter;
+import dev.meander.transfer.Spool;
 import dev.meander.transfer.WholeFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,10 +28,11 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "export", description = "Write out every item, such that import restores each byte.")
+@Command(name = "export", description = "Write out all items or some, for other programs to read.")
 final class ExportCommand extends ClientCommand {
     static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -47,8 +50,16 @@ final class ExportCommand extends ClientCommand {
     @Option(
             names = "--format",
             description =
-                    "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name, or csv if that has no ending.")
+                    "csv, tsv, geojson, geojsonl, jsonl or parquet. Default: by the file's name, or csv if that has no ending.")
     private @Nullable Format format;
+
+    @Option(names = "--fields-as-columns", description = "Give each field a column of its own, as Parquet always does.")
+    private boolean fieldsAsColumns;
+
+    @Mixin
+    private Selection selection = new Selection();
+
+    private @Nullable Search search;
 
     private static final long FEW_BYTES = 8 << 20;
     private static final long ITEM_BYTES = 256;
@@ -70,9 +81,10 @@ final class ExportCommand extends ClientCommand {
         Optional<String> foreign = Format.foreignEnding(file.toString());
         checkArgument(
                 format != null || foreign.isEmpty(),
-                "export cannot write .%s files. End the name in .csv, .tsv, .geojson, .geojsonl or .jsonl, perhaps with"
+                "export cannot write .%s files. End the name in .csv, .tsv, .geojson, .geojsonl, .jsonl or .parquet, perhaps with"
                         + " .gz, or give --format. For other formats, convert an export, as with ogr2ogr FILE items.geojsonl",
                 foreign.orElse(""));
+        search = selection.search(layers).orElse(null);
         String summary;
         try (MeanderClient client = cluster.connect();
                 Progress progress = new Progress(terminal(), written::get, () -> 0)) {
@@ -108,22 +120,38 @@ final class ExportCommand extends ClientCommand {
                 Optional.ofNullable(format).or(() -> Format.of(file.toString())).orElse(otherwise);
         boolean table = chosen == Format.CSV || chosen == Format.TSV;
         client.async().setScratchFolder(SCRATCH);
-        // A table's header depends on all its items, which takes a reading of its own unless they are few.
-        List<Item> few = table && !layers.isEmpty() ? readIfFew(client) : null;
-        PageWriter writer = new PageWriter(chosen, packed, table ? widthFor(client, few) : Width.SHAPES);
-        Consumer<List<Item>> onPage = page -> {
-            writer.accept(page);
-            written.addAndGet(page.size());
-        };
-        if (few == null) {
-            client.export(layers, onPage);
+        boolean asColumns = fieldsAsColumns || chosen == Format.PARQUET;
+        if (asColumns || (table && search != null)) {
+            try (Spool spool = new Spool(SCRATCH)) {
+                read(client, spool);
+                spool.writeTo(packed, chosen, asColumns, note -> terminal().say("note: " + note));
+            }
         } else {
-            onPage.accept(few);
+            // A table's header depends on all its items, which takes a reading of its own unless they are few.
+            List<Item> few = table && !layers.isEmpty() ? readIfFew(client) : null;
+            PageWriter writer = new PageWriter(chosen, packed, table ? widthFor(client, few) : Width.SHAPES);
+            if (few == null) {
+                read(client, writer);
+            } else {
+                counting(writer).accept(few);
+            }
+            writer.finish();
         }
-        writer.finish();
         if (packed instanceof GZIPOutputStream gzip) {
             gzip.finish();
         }
+    }
+
+    private void read(MeanderClient client, Consumer<List<Item>> onPage) {
+        if (search == null) {
+            client.export(layers, counting(onPage));
+        } else {
+            client.export(search, counting(onPage));
+        }
+    }
+
+    private Consumer<List<Item>> counting(Consumer<List<Item>> onPage) {
+        return onPage.andThen(page -> written.addAndGet(page.size()));
     }
 
     private Width widthFor(MeanderClient client, @Nullable List<Item> all) {

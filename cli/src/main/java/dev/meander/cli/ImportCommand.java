@@ -38,7 +38,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "import", description = "Load a CSV, TSV, GeoJSON or JSON Lines file. Safe to run twice.")
+@Command(name = "import", description = "Load a CSV, TSV, GeoJSON, JSON Lines or Parquet file. Safe to run twice.")
 final class ImportCommand extends ClientCommand implements Report {
     /** A file this small is loaded before its ranges could be laid out. */
     private static final long MIN_LAYOUT_BYTES = 1 << 20;
@@ -53,7 +53,7 @@ final class ImportCommand extends ClientCommand implements Report {
 
     @Option(
             names = "--format",
-            description = "csv, tsv, geojson, geojsonl or jsonl. Default: by the file's name and content.")
+            description = "csv, tsv, geojson, geojsonl, jsonl or parquet. Default: by the file's name and content.")
     private @Nullable Format format;
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252. Default: UTF-8.")

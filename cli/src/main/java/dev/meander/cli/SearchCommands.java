@@ -40,6 +40,10 @@ final class SearchCommands {
                 description = "Likewise with AND, OR, NOT, IN, BETWEEN and IS NULL, such as \"size IN ('M','L')\".")
         private List<String> filters = new ArrayList<>();
 
+        boolean isEmpty() {
+            return conditions.isEmpty() && filters.isEmpty();
+        }
+
         Search addTo(Search area) {
             Search search = area;
             for (String condition : conditions) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportTargetTest {
     @ParameterizedTest
-    @ValueSource(strings = {"x.parquet", "x.GPKG", "x.geoparquet", "x.xlsx", "x.csv.zst", "x.7z", "x.fgb.gz"})
+    @ValueSource(strings = {"x.shp", "x.GPKG", "x.geoarrow", "x.xlsx", "x.csv.zst", "x.7z", "x.fgb.gz"})
     void theNameOfAnotherFormatIsRefusedBeforeAnythingIsWritten(String name, @TempDir Path dir) {
         Run.on(dir, "export", dir.resolve(name)).exits(Exit.INVALID, "export cannot write");
         assertThat(dir).isEmptyDirectory();

@@ -321,7 +321,7 @@ public final class AsyncClient implements AutoCloseable {
     /** Whether any item of these layers (none means all) has fields or expires. If none does, the servers read all the ground. */
     public CompletableFuture<Boolean> anyHasFields(Collection<String> layers) {
         CompletableFuture<Boolean> found = new CompletableFuture<>();
-        seek(export(layers, 0, 1, Filter.ANY_ATTRIBUTE), Item::hasFieldsOrExpires, found);
+        seek(export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_ATTRIBUTE)), Item::hasFieldsOrExpires, found);
         return found;
     }
 
@@ -334,7 +334,7 @@ public final class AsyncClient implements AutoCloseable {
                     if (version < Protocol.SINCE_0_7) {
                         found.complete(false);
                     } else {
-                        seek(export(layers, 0, 1, Filter.ANY_OUTLINE), item -> item.geometry() != null, found);
+                        seek(export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_OUTLINE)), item -> item.geometry() != null, found);
                     }
                     return found;
                 });
@@ -454,7 +454,13 @@ public final class AsyncClient implements AutoCloseable {
      * read at different times and by different clients.
      */
     public Pages<List<Item>> export(Collection<String> layers, int slice, int slices) {
-        return export(layers, slice, slices, Filter.ALL);
+        return export(layers, slice, slices, Export.Sieve.NONE);
+    }
+
+    /** The items that the search finds, and some others. */
+    Pages<List<Item>> exportAround(Search search) {
+        SearchSpec spec = search.spec;
+        return export(spec.criteria.layers(), 0, 1, new Export.Sieve(spec.area::meets, spec.criteria.where(), false));
     }
 
     /**
@@ -466,7 +472,7 @@ public final class AsyncClient implements AutoCloseable {
         loops.first().usage.scratchFolder = folder;
     }
 
-    private Pages<List<Item>> export(Collection<String> layers, int slice, int slices, Filter sieve) {
+    private Pages<List<Item>> export(Collection<String> layers, int slice, int slices, Export.Sieve sieve) {
         Set<String> wanted = ImmutableSet.copyOf(layers);
         return pages((scope, pages) -> {
             Span homes;

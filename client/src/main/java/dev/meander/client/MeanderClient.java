@@ -233,6 +233,17 @@ public final class MeanderClient implements AutoCloseable {
         read(async.export(layers), onPage);
     }
 
+    /**
+     * Exports the items of a search's layers and area that meet its conditions, and reads only the ground of that area. Unlike a search it
+     * gives shapes whole, and may take any time. An item that the search would find throughout comes exactly once.
+     */
+    public void export(Search search, Consumer<List<Item>> onPage) {
+        if (search.spec.sorted || search.spec.limit > 0) {
+            throw new MeanderException(ErrorCode.INVALID, "an export has no order and no limit");
+        }
+        read(async.exportAround(search), page -> onPage.accept(page.stream().filter(search::finds).toList()));
+    }
+
     public void export(Collection<String> layers, int slice, int slices, Consumer<List<Item>> onPage) {
         read(async.export(layers, slice, slices), onPage);
     }

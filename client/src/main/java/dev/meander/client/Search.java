@@ -10,6 +10,7 @@ import dev.meander.geo.Circle;
 import dev.meander.geo.Geo;
 import dev.meander.geo.Polygon;
 import dev.meander.geo.Position;
+import dev.meander.protocol.Attributes;
 import dev.meander.protocol.Filter;
 import java.util.Arrays;
 import java.util.Collection;
@@ -67,6 +68,12 @@ public final class Search {
         Geometries.checkSize(parts);
         Polygon polygon = Checks.valid(() -> new Polygon(parts));
         return shape(polygon, polygon.centre());
+    }
+
+    /** Whether an item of one of its layers is in the area and meets the conditions. */
+    boolean finds(Item item) {
+        byte[] fields = Attributes.of(item.fields(), false);
+        return spec.area.contains(item.lat(), item.lon()) && spec.criteria.where().matches(fields, 0, fields.length);
     }
 
     /** Measures distances from here, which need not be in the box or polygon. A circle moves. */

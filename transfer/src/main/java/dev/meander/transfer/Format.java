@@ -13,7 +13,9 @@ public enum Format {
     GEOJSON,
     JSONL,
     /** Written as one feature a line, and read like {@link #JSONL}. */
-    GEOJSONL;
+    GEOJSONL,
+    /** Written as GeoParquet. */
+    PARQUET;
 
     /** One that may name a format. A date does not, nor do the ten random characters that {@code mktemp} ends a name with. */
     private static final Pattern ENDING = Pattern.compile("(?!\\d+$)[a-z\\d]{1,9}|geo[a-z]+|flatgeobuf|spatialite");
@@ -29,6 +31,7 @@ public enum Format {
             case "geojson", "json" -> Optional.of(GEOJSON);
             case "jsonl", "ndjson" -> Optional.of(JSONL);
             case "geojsonl", "geojsonseq", "geojsons" -> Optional.of(GEOJSONL);
+            case "parquet", "geoparquet" -> Optional.of(PARQUET);
             default -> Optional.empty();
         };
     }

@@ -28,8 +28,6 @@ public final class ItemReader {
     private static final Map<String, Pattern> OTHER_FORMATS = Map.of(
             "XML, such as KML or GPX" + CONVERT,
             Pattern.compile("\\s*+<(?:\\?xml|kml|gpx|osm)\\b"),
-            "Parquet" + CONVERT,
-            Pattern.compile("PAR1\\p{Cc}"),
             "a GeoPackage or another SQLite database" + CONVERT + " -preserve_fid",
             Pattern.compile("SQLite format 3\0"),
             "FlatGeobuf" + CONVERT,
@@ -88,7 +86,28 @@ public final class ItemReader {
 
     private static void read(String name, InputStream bytes, Report report, Rows rows) throws IOException {
         ReadOptions options = rows.options;
-        BufferedReader text = decode(Format.isCompressed(name) ? gunzip(bytes) : bytes, options.encoding());
+        BufferedInputStream unpacked = new BufferedInputStream(Format.isCompressed(name) ? gunzip(bytes) : bytes);
+        try {
+            if (isParquet(unpacked)) {
+                ParquetReader.read(name, unpacked, rows);
+            } else {
+                readText(name, decode(unpacked, options.encoding()), report, rows);
+            }
+        } catch (BadFileException | IOException e) {
+            rows.release();
+            throw e;
+        }
+    }
+
+    static boolean isParquet(BufferedInputStream bytes) throws IOException {
+        bytes.mark(ParquetReader.MAGIC_BYTES);
+        byte[] start = bytes.readNBytes(ParquetReader.MAGIC_BYTES);
+        bytes.reset();
+        return ParquetReader.isMagic(start);
+    }
+
+    private static void readText(String name, BufferedReader text, Report report, Rows rows) throws IOException {
+        ReadOptions options = rows.options;
         char[] buffer = new char[START_CHARS];
         text.mark(START_CHARS);
         String start = new String(buffer, 0, IOUtils.read(text, buffer));
@@ -111,12 +130,7 @@ public final class ItemReader {
             throw new BadFileException("this is not " + options.encoding() + " text; save a workbook as CSV, unpack an"
                     + " archive, or name the encoding with --encoding");
         }
-        try {
-            read(format(name, options), start, text, rows);
-        } catch (BadFileException | IOException e) {
-            rows.release();
-            throw e;
-        }
+        read(format(name, options), start, text, rows);
     }
 
     private static void read(Optional<Format> given, String start, BufferedReader text, Rows rows) throws IOException {
@@ -127,6 +141,7 @@ public final class ItemReader {
         switch (given.orElseGet(
                 () -> start.stripLeading().matches("(?s)[{\\[]\\s*[{\"].*") ? Format.GEOJSON : Format.CSV)) {
             case CSV, TSV -> TableReader.read(start, text, rows);
+            case PARQUET -> throw new AssertionError("it is no text");
             case GEOJSON -> new JsonReader(rows).readDocument(text);
             case JSONL, GEOJSONL -> {
                 if (start.stripLeading().startsWith("[")) {
@@ -138,8 +153,9 @@ public final class ItemReader {
         }
     }
 
+    /** Of a text. Parquet is known by its first bytes alone: exports of 0.6.0 wrote CSV under such names. */
     static Optional<Format> format(String name, ReadOptions options) {
-        return Optional.ofNullable(options.format()).or(() -> Format.of(name));
+        return Optional.ofNullable(options.format()).or(() -> Format.of(name)).filter(format -> format != Format.PARQUET);
     }
 
     /** The JDK's reader takes a damaged header of a later member for the end of the file. */

@@ -1,12 +1,11 @@
 package dev.meander.transfer;
 
 import com.google.common.base.Utf8;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.meander.client.Item;
-import dev.meander.protocol.Attributes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -50,21 +49,22 @@ public interface ItemWriter {
     }
 
     static ItemWriter of(Format format, OutputStream out, Width width) {
-        return of(format, out, width, false);
+        return of(format, out, width, OwnColumns.NONE, false);
     }
 
     /** {@code continued}: another writer has written the document's start, and at least one item. */
-    static ItemWriter of(Format format, OutputStream out, Width width, boolean continued) {
+    static ItemWriter of(Format format, OutputStream out, Width width, OwnColumns own, boolean continued) {
         return switch (format) {
-            case CSV -> table(',', out, width, continued);
-            case TSV -> table('\t', out, width, continued);
-            case GEOJSON -> features(out, continued);
-            case JSONL -> lines(out, ItemWriter::writeObject);
-            case GEOJSONL -> lines(out, ItemWriter::writeFeature);
+            case CSV -> table(',', out, width, own, continued);
+            case TSV -> table('\t', out, width, own, continued);
+            case GEOJSON -> features(out, own, continued);
+            case JSONL -> lines(out, (json, item) -> writeObject(json, item, own));
+            case GEOJSONL -> lines(out, (json, item) -> writeFeature(json, item, own));
+            case PARQUET -> new GeoParquetWriter(out, own);
         };
     }
 
-    private static ItemWriter table(char separator, OutputStream out, Width width, boolean continued) {
+    private static ItemWriter table(char separator, OutputStream out, Width width, OwnColumns own, boolean continued) {
         CsvWriter csv = CsvWriter.builder()
                 .fieldSeparator(separator)
                 .quoteStrategy(new QuoteStrategy() {
@@ -77,7 +77,7 @@ public interface ItemWriter {
                 .build(out);
         List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s", "geometry");
         if (!continued) {
-            csv.writeRecord(header.subList(0, width.columns));
+            csv.writeRecord(Iterables.concat(header.subList(0, width.columns), own.types().keySet()));
         }
         return new ItemWriter() {
             @Override
@@ -93,10 +93,13 @@ public interface ItemWriter {
                         NumberOutput.toString(item.lat(), true),
                         NumberOutput.toString(item.lon(), true),
                         Guard.add(item.value(), separator),
-                        item.fields().isEmpty() ? "" : JsonValue.JSON.writeValueAsString(plain(item.fields())),
+                        own.rest(item).isEmpty() ? "" : JsonValue.JSON.writeValueAsString(own.rest(item)),
                         item.timeLeft() == null ? "" : seconds(item.timeLeft()).toPlainString(),
                         item.geometry() == null ? "" : item.geometry().toWkt());
-                csv.writeRecord(cells.subList(0, width.columns));
+                Map<String, Object> fields = own.own(item);
+                Iterable<String> more = Iterables.transform(
+                        own.types().keySet(), name -> Guard.add(fields.getOrDefault(name, "").toString(), separator));
+                csv.writeRecord(Iterables.concat(cells.subList(0, width.columns), more));
             }
 
             @Override
@@ -122,14 +125,14 @@ public interface ItemWriter {
         };
     }
 
-    private static ItemWriter features(OutputStream out, boolean continued) {
+    private static ItemWriter features(OutputStream out, OwnColumns own, boolean continued) {
         JsonGenerator json = generator(out).writeRaw(continued ? "" : "{\"type\":\"FeatureCollection\",\"features\":[");
         return new ItemWriter() {
             private String separator = continued ? ",\n" : "\n";
 
             @Override
             public void write(Item item) {
-                writeFeature(json.writeRaw(separator), item);
+                writeFeature(json.writeRaw(separator), item, own);
                 separator = ",\n";
             }
 
@@ -149,18 +152,18 @@ public interface ItemWriter {
         return JsonValue.JSON.writer().withRootValueSeparator("").createGenerator(out);
     }
 
-    private static void writeObject(JsonGenerator json, Item item) {
+    private static void writeObject(JsonGenerator json, Item item, OwnColumns own) {
         json.writeStartObject();
         writeName(json, item);
         json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
-        writeValue(json, item);
+        writeValue(json, item, own);
         if (item.geometry() != null) {
             json.writeName("geometry").writeRawValue(item.geometry().toGeoJson());
         }
         json.writeEndObject();
     }
 
-    private static void writeFeature(JsonGenerator json, Item item) {
+    private static void writeFeature(JsonGenerator json, Item item, OwnColumns own) {
         json.writeStartObject().writeStringProperty("type", "Feature");
         if (item.geometry() == null) {
             json.writeObjectPropertyStart("geometry").writeStringProperty("type", "Point");
@@ -174,7 +177,7 @@ public interface ItemWriter {
         if (item.geometry() != null) {
             json.writeNumberProperty("lat", item.lat()).writeNumberProperty("lon", item.lon());
         }
-        writeValue(json, item);
+        writeValue(json, item, own);
         json.writeEndObject().writeEndObject();
     }
 
@@ -182,26 +185,21 @@ public interface ItemWriter {
         json.writeStringProperty("layer", item.layer()).writeStringProperty("id", item.id());
     }
 
-    private static void writeValue(JsonGenerator json, Item item) {
+    private static void writeValue(JsonGenerator json, Item item, OwnColumns own) {
         if (Utf8.isWellFormed(item.value())) {
             json.writeName("value").writeUTF8String(item.value(), 0, item.value().length);
         } else {
             json.writeStringProperty("value_base64", Base64.getEncoder().encodeToString(item.value()));
         }
         if (!item.fields().isEmpty()) {
-            json.writePOJOProperty("fields", plain(item.fields()));
+            own.own(item).forEach(json::writePOJOProperty);
+            if (!own.rest(item).isEmpty()) {
+                json.writePOJOProperty("fields", own.rest(item));
+            }
         }
         if (item.timeLeft() != null) {
             json.writeNumberProperty("ttl_s", seconds(item.timeLeft()));
         }
-    }
-
-    private static Map<String, Object> plain(Map<String, Object> fields) {
-        return Maps.transformValues(
-                fields,
-                value -> value instanceof Double number && Attributes.isWhole(number)
-                        ? (Object) number.longValue()
-                        : value);
     }
 
     private static BigDecimal seconds(Duration time) {

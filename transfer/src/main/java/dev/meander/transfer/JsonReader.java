@@ -68,7 +68,12 @@ final class JsonReader {
         items.finish();
     }
 
-    private void readPart(String content, long linesBefore) {
+    void finish() {
+        items.finish();
+    }
+
+    /** A syntax error costs only this part. */
+    void readPart(String content, long linesBefore) {
         try (JsonParser json = JsonValue.JSON.createParser(content)) {
             JsonValue.readAll(json, linesBefore, items::read);
         } catch (StreamReadException | StreamConstraintsException e) {

@@ -42,7 +42,7 @@ public final class PageWriter implements Consumer<List<Item>> {
             writeAllBut(MAX_FORMATTING);
         } else {
             writeAndFlush(page, document);
-            begun = !page.isEmpty();
+            begun = !page.isEmpty() && format != Format.PARQUET;
         }
     }
 
@@ -54,7 +54,7 @@ public final class PageWriter implements Consumer<List<Item>> {
 
     private ByteArrayOutputStream format(List<Item> page) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        writeAndFlush(page, ItemWriter.of(format, bytes, width, true));
+        writeAndFlush(page, ItemWriter.of(format, bytes, width, OwnColumns.NONE, true));
         return bytes;
     }
 

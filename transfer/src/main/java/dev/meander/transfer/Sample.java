@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.meander.client.Write;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,9 +63,16 @@ public record Sample(List<Entry> entries, long items) {
         Optional<Sample> quick = Files.size(file) >= MIN_SEEK_BYTES
                         && !Format.isCompressed(file.toString())
                         && ItemReader.format(file.toString(), options).orElse(Format.CSV) != Format.GEOJSON
+                        && !isParquet(file)
                 ? bySeeking(file, options)
                 : Optional.empty();
         return quick.isPresent() ? quick.get() : byReading(file, options);
+    }
+
+    private static boolean isParquet(Path file) throws IOException {
+        try (BufferedInputStream bytes = new BufferedInputStream(Files.newInputStream(file))) {
+            return ItemReader.isParquet(bytes);
+        }
     }
 
     /** The count is not known until the end, so it draws both a fixed number of rows and a fixed share of them. */

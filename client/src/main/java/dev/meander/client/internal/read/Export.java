@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +60,23 @@ public final class Export {
     private final Scope scope;
     private final Set<String> layers;
     private final Span homes;
-    private final Filter sieve;
+    private final Sieve sieve;
     private final PageQueue<List<Item>> pages;
 
-    /** @param sieve unless it is {@link Filter#ALL}, the items that it does not match may be left out, and few are expected */
-    public Export(Scope scope, Set<String> layers, Span homes, Filter sieve, PageQueue<List<Item>> pages) {
+    /**
+     * Which items may be left out: those off this ground, and those that do not match. The others may still come.
+     *
+     * @param isRare whether few are expected to pass
+     */
+    public record Sieve(Predicate<Span> ground, Filter where, boolean isRare) {
+        public static final Sieve NONE = new Sieve(span -> true, Filter.ALL, false);
+
+        public static Sieve rare(Filter where) {
+            return new Sieve(span -> true, where, true);
+        }
+    }
+
+    public Export(Scope scope, Set<String> layers, Span homes, Sieve sieve, PageQueue<List<Item>> pages) {
         this.scope = scope;
         this.layers = layers;
         this.homes = homes;
@@ -83,7 +96,7 @@ public final class Export {
         scope.bePatient();
         Baseline.take(scope, layers, baseline -> {
             long names = expected(baseline, homes);
-            long most = isSieved() ? names : mostNames();
+            long most = sieve.isRare ? names : mostNames();
             if (Math.min(names, most) * ROWS_PER_LOOKUP <= baseline.items) {
                 new HomeWalk(scope, baseline, homes, layers, null, this::isWanted, pages, this::finish).start();
             } else {
@@ -97,7 +110,7 @@ public final class Export {
         SipHash hash = new SipHash(
                 scope.cluster.loop.random().nextLong(),
                 scope.cluster.loop.random().nextLong());
-        long names = isSieved() ? 0 : expected(baseline, part);
+        long names = sieve.isRare ? 0 : expected(baseline, part);
         GivenNames given = new GivenNames(hash, part, names, filesFor(names));
         Runnable next = pass + 1 == passes
                 ? this::finish
@@ -105,13 +118,14 @@ public final class Export {
 
         ScanRequest question = ScanRequest.newBuilder()
                 .setHomes(Wire.of(part))
-                .setWhere(sieve.toWire())
+                .setWhere(sieve.where.toWire())
                 .addAllLayers(layers.size() > RequestLimits.MAX_LAYERS ? Set.of() : layers)
                 .setPageBytes(pageBytes())
                 .build();
         GroundWalk unchanged = new GroundWalk(
                 scope,
                 question,
+                sieve.ground,
                 pages::room,
                 rows -> give(rows, baseline, given),
                 () -> giveChanged(baseline, given, 0, next));
@@ -182,10 +196,6 @@ public final class Export {
         if (!items.isEmpty()) {
             pages.add(new ItemPage(items));
         }
-    }
-
-    private boolean isSieved() {
-        return !sieve.toWire().isEmpty();
     }
 
     private boolean isWanted(ItemName name) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * Reads each key of the ground once, from some replica's disk, as it was at some time after the walk began. Each range
@@ -56,12 +57,12 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
      * @param question which items are wanted
      * @param room how many more pages {@code onRows} can take
      */
-    GroundWalk(Scope scope, ScanRequest question, IntSupplier room, Consumer<ByteString> onRows, Runnable onEnd) {
+    GroundWalk(Scope scope, ScanRequest question, Predicate<Span> isWanted, IntSupplier room, Consumer<ByteString> onRows, Runnable onEnd) {
         this(scope, question, room, onEnd, page -> onRows.accept(page.getRows()));
         List<Span> spans = HomeTour.cut(Span.GROUND, cluster.map);
         // Neighbours mostly share their servers.
         Collections.shuffle(spans, new Random(cluster.loop.random().nextLong()));
-        spans.forEach(span -> waiting.add(new Stretch(span, ScanReply.getDefaultInstance())));
+        spans.stream().filter(isWanted).forEach(span -> waiting.add(new Stretch(span, ScanReply.getDefaultInstance())));
     }
 
     private GroundWalk(

@@ -1,0 +1,175 @@
+package dev.meander.transfer;
+
+import static org.apache.parquet.schema.LogicalTypeAnnotation.stringType;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BOOLEAN;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
+
+import com.google.common.base.Utf8;
+import com.google.common.io.CountingOutputStream;
+import dev.meander.client.Item;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.Map;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
+import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.io.ByteOrderValues;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKBWriter;
+import org.locationtech.jts.io.WKTReader;
+
+/** Writes GeoParquet 1.1. */
+final class GeoParquetWriter implements ItemWriter {
+    /** In the file's metadata: the columns that are fields, as a JSON list. */
+    static final String FIELD_COLUMNS = "meander.fields";
+
+    private static final String GEO = """
+            {"version":"1.1.0","primary_column":"geometry","columns":{"geometry":{"encoding":"WKB","geometry_types":[]}}}""";
+
+    /** What is held in memory, and what a reader can skip or hand to a thread. */
+    private static final long ROW_GROUP_BYTES = 16 << 20;
+
+    private final OwnColumns columns;
+    private final MessageType schema;
+    private final ParquetWriter<Group> file;
+    private final GeometryFactory geometries = new GeometryFactory();
+    private final WKBWriter wkb = new WKBWriter(2, ByteOrderValues.LITTLE_ENDIAN);
+
+    GeoParquetWriter(OutputStream out, OwnColumns columns) {
+        this.columns = columns;
+        Types.MessageTypeBuilder fields = Types.buildMessage();
+        fields.addFields(text("layer"), text("id"));
+        fields.required(DOUBLE).named("lat").required(DOUBLE).named("lon");
+        fields.addFields(text("value"), text("value_base64"));
+        columns.types().forEach((name, type) -> fields.addField(column(name, type)));
+        fields.addField(text("fields"));
+        schema = fields.optional(DOUBLE).named("ttl_s").required(BINARY).named("geometry").named("items");
+        String own = JsonValue.JSON.writeValueAsString(columns.types().keySet());
+        try {
+            file = ExampleParquetWriter.builder(new Sink(out))
+                    .withConf(new PlainParquetConfiguration())
+                    .withType(schema)
+                    .withExtraMetaData(Map.of("geo", GEO, FIELD_COLUMNS, own))
+                    .withCompressionCodec(CompressionCodecName.ZSTD)
+                    .withRowGroupSize(ROW_GROUP_BYTES)
+                    .withMinRowCountForPageSizeCheck(1)
+                    .withMaxRowCountForPageSizeCheck(100)
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void write(Item item) {
+        Group row = new SimpleGroup(schema)
+                .append("layer", item.layer())
+                .append("id", item.id())
+                .append("lat", item.lat())
+                .append("lon", item.lon());
+        if (Utf8.isWellFormed(item.value())) {
+            row.add("value", Binary.fromConstantByteArray(item.value()));
+        } else {
+            row.add("value_base64", Base64.getEncoder().encodeToString(item.value()));
+        }
+        columns.own(item).forEach((name, value) -> add(row, name, value));
+        Map<String, Object> rest = columns.rest(item);
+        if (!rest.isEmpty()) {
+            row.add("fields", JsonValue.JSON.writeValueAsString(rest));
+        }
+        if (item.timeLeft() != null) {
+            row.add("ttl_s", item.timeLeft().toMillis() / 1000.0);
+        }
+        try {
+            byte[] geometry = wkb.write(
+                    item.geometry() == null
+                            ? geometries.createPoint(new Coordinate(item.lon(), item.lat()))
+                            : new WKTReader().read(item.geometry().toWkt()));
+            file.write(row.append("geometry", Binary.fromConstantByteArray(geometry)));
+        } catch (ParseException e) {
+            throw new IllegalStateException(e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A part of a Parquet file is of no use. */
+    @Override
+    public void flush() {}
+
+    @Override
+    public void finish() throws IOException {
+        file.close();
+    }
+
+    private void add(Group row, String name, Object value) {
+        switch (value) {
+            case Boolean flag -> row.add(name, flag);
+            case Number number when columns.types().get(name) == OwnColumns.Type.DOUBLE ->
+                row.add(name, number.doubleValue());
+            case Number number -> row.add(name, number.longValue());
+            default -> row.add(name, value.toString());
+        }
+    }
+
+    private static Type column(String name, OwnColumns.Type type) {
+        return switch (type) {
+            case BOOLEAN -> Types.optional(BOOLEAN).named(name);
+            case SMALL_WHOLE, LONG -> Types.optional(INT64).named(name);
+            case DOUBLE -> Types.optional(DOUBLE).named(name);
+            case TEXT, MIXED -> text(name);
+        };
+    }
+
+    private static Type text(String name) {
+        return Types.optional(BINARY).as(stringType()).named(name);
+    }
+
+    /** A stream as the library's file. It stays open. */
+    private record Sink(OutputStream out) implements OutputFile {
+        @Override
+        public PositionOutputStream create(long blockSize) {
+            CountingOutputStream counted =
+                    new CountingOutputStream(new BufferedOutputStream(CloseShieldOutputStream.wrap(out), 1 << 16));
+            return new DelegatingPositionOutputStream(counted) {
+                @Override
+                public long getPos() {
+                    return counted.getCount();
+                }
+            };
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite(long blockSize) {
+            return create(blockSize);
+        }
+
+        @Override
+        public boolean supportsBlockSize() {
+            return false;
+        }
+
+        @Override
+        public long defaultBlockSize() {
+            return 0;
+        }
+    }
+}
