@@ -19,7 +19,7 @@ PLACES = geopandas.GeoDataFrame(
 
 def meander(*words: str | Path) -> subprocess.CompletedProcess[str]:
     join = ["--join", os.environ["OPEN_SERVERS"]]
-    return subprocess.run([os.environ["MEANDER"], *words, *join], capture_output=True, text=True)
+    return subprocess.run([os.environ["MEANDER"], *words, *join], capture_output=True, text=True, check=False)
 
 
 @pytest.mark.parametrize("compression", ["snappy", "gzip"])
@@ -31,7 +31,7 @@ def test_a_frame_comes_back_from_the_cluster(compression: str, layer: str, tmp_p
 
     back = geopandas.read_parquet(taken).sort_values("id", ignore_index=True)
     assert back.crs == "OGC:CRS84"
-    assert back[PLACES.columns].to_json() == PLACES.to_json()
+    assert back[PLACES.columns].to_geo_dict() == PLACES.to_geo_dict()
     rows = duckdb.execute("SELECT id, rating, n FROM read_parquet(?) ORDER BY id", [str(taken)]).fetchall()
     assert rows == [("a", 4.5, 2**62 + 1), ("b", None, 2)]
 
