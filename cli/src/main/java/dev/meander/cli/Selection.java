@@ -21,10 +21,20 @@ final class Selection {
     @Mixin
     private SearchCommands.Conditions conditions = new SearchCommands.Conditions();
 
-    @Option(names = "--near", split = ",", paramLabel = "LAT,LON,RADIUS", hideParamSyntax = true, description = "Only the items in this circle, such as 52.52,13.4,5km.")
+    @Option(
+            names = "--near",
+            split = ",",
+            paramLabel = "LAT,LON,RADIUS",
+            hideParamSyntax = true,
+            description = "Only the items in this circle, such as 52.52,13.4,5km.")
     private List<String> circle = new ArrayList<>();
 
-    @Option(names = "--box", split = ",", paramLabel = "SOUTH,WEST,NORTH,EAST", hideParamSyntax = true, description = "Likewise in this box.")
+    @Option(
+            names = "--box",
+            split = ",",
+            paramLabel = "SOUTH,WEST,NORTH,EAST",
+            hideParamSyntax = true,
+            description = "Likewise in this box.")
     private List<Double> box = new ArrayList<>();
 
     @Option(names = "--within", paramLabel = "FILE", description = "Likewise in the polygons of this GeoJSON file.")
@@ -32,7 +42,9 @@ final class Selection {
 
     /** Empty if none of the options is given. */
     Optional<Search> search(List<String> layers) throws IOException {
-        long areas = Stream.of(!circle.isEmpty(), !box.isEmpty(), polygons != null).filter(given -> given).count();
+        long areas = Stream.of(!circle.isEmpty(), !box.isEmpty(), polygons != null)
+                .filter(given -> given)
+                .count();
         checkArgument(areas <= 1, "give only one of --near, --box and --within");
         if (areas == 0 && conditions.isEmpty()) {
             return Optional.empty();

@@ -48,7 +48,8 @@ class ExtractTest {
         items.add("""
                 {"layer":"odd","id":"point","lat":1,"lon":2,"value_base64":"/wA=",\
                 "fields":{"big":1,"mixed":"1","rate":0.5,"free":false}}""");
-        Run.on(cluster, "import", Files.write(dir.resolve("items.jsonl"), items)).ok();
+        Run.on(cluster, "import", Files.write(dir.resolve("items.jsonl"), items))
+                .ok();
         Files.writeString(dir.resolve("square.json"), SQUARE);
     }
 
@@ -72,7 +73,9 @@ class ExtractTest {
 
     @Test
     void aShapeThatIsChosenKeepsItsOutline() {
-        assertThat(Run.on(cluster, "export", "--format", "jsonl", "-w", "rate=2").ok().out())
+        assertThat(Run.on(cluster, "export", "--format", "jsonl", "-w", "rate=2")
+                        .ok()
+                        .out())
                 .hasLineCount(1)
                 .contains(SQUARE);
     }
@@ -85,7 +88,12 @@ class ExtractTest {
         assertThat(back.err()).doesNotContain("note");
         assertThat(back.out().lines().sorted().toList())
                 .hasSize(6002)
-                .isEqualTo(Run.on(cluster, "export", "--format", "jsonl").ok().out().lines().sorted().toList());
+                .isEqualTo(Run.on(cluster, "export", "--format", "jsonl")
+                        .ok()
+                        .out()
+                        .lines()
+                        .sorted()
+                        .toList());
     }
 
     @Test
@@ -112,7 +120,12 @@ class ExtractTest {
 
     /** The first two cells of each line. */
     private static Stream<List<String>> names(String command, String separator) {
-        String[] words = command.replace("SQUARE", dir.resolve("square.json").toString()).split(" ");
-        return Run.on(cluster, (Object[]) words).ok().out().lines().map(line -> List.of(line.split(separator)).subList(0, 2));
+        String[] words =
+                command.replace("SQUARE", dir.resolve("square.json").toString()).split(" ");
+        return Run.on(cluster, (Object[]) words)
+                .ok()
+                .out()
+                .lines()
+                .map(line -> List.of(line.split(separator)).subList(0, 2));
     }
 }

@@ -334,7 +334,10 @@ public final class AsyncClient implements AutoCloseable {
                     if (version < Protocol.SINCE_0_7) {
                         found.complete(false);
                     } else {
-                        seek(export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_OUTLINE)), item -> item.geometry() != null, found);
+                        seek(
+                                export(layers, 0, 1, Export.Sieve.rare(Filter.ANY_OUTLINE)),
+                                item -> item.geometry() != null,
+                                found);
                     }
                     return found;
                 });

@@ -241,7 +241,9 @@ public final class MeanderClient implements AutoCloseable {
         if (search.spec.sorted || search.spec.limit > 0) {
             throw new MeanderException(ErrorCode.INVALID, "an export has no order and no limit");
         }
-        read(async.exportAround(search), page -> onPage.accept(page.stream().filter(search::finds).toList()));
+        read(
+                async.exportAround(search),
+                page -> onPage.accept(page.stream().filter(search::finds).toList()));
     }
 
     public void export(Collection<String> layers, int slice, int slices, Consumer<List<Item>> onPage) {

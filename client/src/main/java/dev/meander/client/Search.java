@@ -73,7 +73,8 @@ public final class Search {
     /** Whether an item of one of its layers is in the area and meets the conditions. */
     boolean finds(Item item) {
         byte[] fields = Attributes.of(item.fields(), false);
-        return spec.area.contains(item.lat(), item.lon()) && spec.criteria.where().matches(fields, 0, fields.length);
+        return spec.area.contains(item.lat(), item.lon())
+                && spec.criteria.where().matches(fields, 0, fields.length);
     }
 
     /** Measures distances from here, which need not be in the box or polygon. A circle moves. */

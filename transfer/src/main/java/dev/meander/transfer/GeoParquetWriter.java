@@ -61,7 +61,11 @@ final class GeoParquetWriter implements ItemWriter {
         fields.addFields(text("value"), text("value_base64"));
         columns.types().forEach((name, type) -> fields.addField(column(name, type)));
         fields.addField(text("fields"));
-        schema = fields.optional(DOUBLE).named("ttl_s").required(BINARY).named("geometry").named("items");
+        schema = fields.optional(DOUBLE)
+                .named("ttl_s")
+                .required(BINARY)
+                .named("geometry")
+                .named("items");
         String own = JsonValue.JSON.writeValueAsString(columns.types().keySet());
         try {
             file = ExampleParquetWriter.builder(new Sink(out))
@@ -123,8 +127,8 @@ final class GeoParquetWriter implements ItemWriter {
     private void add(Group row, String name, Object value) {
         switch (value) {
             case Boolean flag -> row.add(name, flag);
-            case Number number when columns.types().get(name) == OwnColumns.Type.DOUBLE ->
-                row.add(name, number.doubleValue());
+            case Number number
+            when columns.types().get(name) == OwnColumns.Type.DOUBLE -> row.add(name, number.doubleValue());
             case Number number -> row.add(name, number.longValue());
             default -> row.add(name, value.toString());
         }

@@ -155,7 +155,9 @@ public final class ItemReader {
 
     /** Of a text. Parquet is known by its first bytes alone: exports of 0.6.0 wrote CSV under such names. */
     static Optional<Format> format(String name, ReadOptions options) {
-        return Optional.ofNullable(options.format()).or(() -> Format.of(name)).filter(format -> format != Format.PARQUET);
+        return Optional.ofNullable(options.format())
+                .or(() -> Format.of(name))
+                .filter(format -> format != Format.PARQUET);
     }
 
     /** The JDK's reader takes a damaged header of a later member for the end of the file. */

@@ -77,7 +77,8 @@ public interface ItemWriter {
                 .build(out);
         List<String> header = List.of("layer", "id", "lat", "lon", "value", "fields", "ttl_s", "geometry");
         if (!continued) {
-            csv.writeRecord(Iterables.concat(header.subList(0, width.columns), own.types().keySet()));
+            csv.writeRecord(Iterables.concat(
+                    header.subList(0, width.columns), own.types().keySet()));
         }
         return new ItemWriter() {
             @Override
@@ -98,7 +99,8 @@ public interface ItemWriter {
                         item.geometry() == null ? "" : item.geometry().toWkt());
                 Map<String, Object> fields = own.own(item);
                 Iterable<String> more = Iterables.transform(
-                        own.types().keySet(), name -> Guard.add(fields.getOrDefault(name, "").toString(), separator));
+                        own.types().keySet(),
+                        name -> Guard.add(fields.getOrDefault(name, "").toString(), separator));
                 csv.writeRecord(Iterables.concat(cells.subList(0, width.columns), more));
             }
 

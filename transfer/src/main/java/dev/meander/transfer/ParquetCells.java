@@ -116,7 +116,8 @@ final class ParquetCells {
     private static Object whole(long number, @Nullable LogicalTypeAnnotation meaning) {
         return switch (meaning) {
             case DecimalLogicalTypeAnnotation decimal -> BigDecimal.valueOf(number, decimal.getScale());
-            case IntLogicalTypeAnnotation width when !width.isSigned() ->
+            case IntLogicalTypeAnnotation width
+            when !width.isSigned() ->
                 new BigInteger(Long.toUnsignedString(width.getBitWidth() < 64 ? number & 0xFFFFFFFFL : number));
             case DateLogicalTypeAnnotation _ -> LocalDate.ofEpochDay(number).toString();
             case TimeLogicalTypeAnnotation time ->

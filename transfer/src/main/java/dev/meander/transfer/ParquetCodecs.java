@@ -37,7 +37,8 @@ final class ParquetCodecs extends CodecFactory {
                     @Override
                     public void release() {}
                 };
-            default -> throw new BadFileException("it is packed with " + codec + "; save it with snappy, zstd, gzip or lz4");
+            default ->
+                throw new BadFileException("it is packed with " + codec + "; save it with snappy, zstd, gzip or lz4");
         };
     }
 }

@@ -66,7 +66,10 @@ final class ParquetReader {
             }
         }
         ReadOptions options = rows.options;
-        Set<String> named = Stream.of(options.columns().values(), options.fieldColumns(), options.overrides().textColumns())
+        Set<String> named = Stream.of(
+                        options.columns().values(),
+                        options.fieldColumns(),
+                        options.overrides().textColumns())
                 .flatMap(each -> each.stream())
                 .map(option -> option.substring(option.indexOf('=') + 1))
                 .collect(toSet());
@@ -107,14 +110,17 @@ final class ParquetReader {
 
     private static void read(Path path, InputStream bytes, Rows rows) throws IOException {
         ParquetReadOptions options = ParquetReadOptions.builder(new PlainParquetConfiguration())
-                .withCodecFactory(new ParquetCodecs()).usePageChecksumVerification(true)
+                .withCodecFactory(new ParquetCodecs())
+                .usePageChecksumVerification(true)
                 .build();
-        try (ParquetFileReader file = decoding(() -> ParquetFileReader.open(new LocalInputFile(path) {
-            @Override
-            public String toString() {
-                return "it";
-            }
-        }, options))) {
+        try (ParquetFileReader file = decoding(() -> ParquetFileReader.open(
+                new LocalInputFile(path) {
+                    @Override
+                    public String toString() {
+                        return "it";
+                    }
+                },
+                options))) {
             ParquetReader reader = new ParquetReader(file, rows);
             JsonReader json = new JsonReader(rows);
             long row = 0;
@@ -140,7 +146,9 @@ final class ParquetReader {
             cells.put(GEOMETRY, cells.remove(primary));
         }
         if (valueIsBytes && cells.remove("value") instanceof String hex) {
-            cells.put("value_base64", Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex)));
+            cells.put(
+                    "value_base64",
+                    Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex)));
         }
         if (isExport) {
             cells.values().removeIf(cell -> cell == null);

@@ -37,7 +37,8 @@ public final class Spool implements Consumer<List<Item>>, Closeable {
     }
 
     /** Writes the whole document. */
-    public void writeTo(OutputStream target, Format format, boolean fieldsAsColumns, Consumer<String> notes) throws IOException {
+    public void writeTo(OutputStream target, Format format, boolean fieldsAsColumns, Consumer<String> notes)
+            throws IOException {
         pages.finish();
         ItemWriter writer =
                 ItemWriter.of(format, target, width, fieldsAsColumns ? survey.finish(notes) : OwnColumns.NONE, false);

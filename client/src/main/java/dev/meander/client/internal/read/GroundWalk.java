@@ -57,7 +57,13 @@ public final class GroundWalk extends GroundRead<GroundWalk.Leg> {
      * @param question which items are wanted
      * @param room how many more pages {@code onRows} can take
      */
-    GroundWalk(Scope scope, ScanRequest question, Predicate<Span> isWanted, IntSupplier room, Consumer<ByteString> onRows, Runnable onEnd) {
+    GroundWalk(
+            Scope scope,
+            ScanRequest question,
+            Predicate<Span> isWanted,
+            IntSupplier room,
+            Consumer<ByteString> onRows,
+            Runnable onEnd) {
         this(scope, question, room, onEnd, page -> onRows.accept(page.getRows()));
         List<Span> spans = HomeTour.cut(Span.GROUND, cluster.map);
         // Neighbours mostly share their servers.
