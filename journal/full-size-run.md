@@ -238,3 +238,19 @@ The question, written before the run: on machines of three cores, as in the stud
   So the ratios to calm flatter the stadium and the zone's restart: against 33 ms they are 2.4 and 3.2.
 - The zone's restart failed 407 calls, where the earlier runs on 24 machines failed none. We did not trace them.
 - No process was over 5.9 GB.
+
+## The rebuilt servers
+
+Written before the runs. Since the last large run the servers have a gate, flat blocks and streams, and the clients have windows. One machine and the simulator say that a pause, an overload and a cold start now end by themselves. Both have misled before, since neither has dear packets and stolen cores together.
+
+**On 24 servers,** two to a machine of five cores and each with the brief's 15 million copies:
+
+1. Do the scripts work, and how many packets can such a machine's tunnel carry? That sets the shape of the large run.
+2. How long do calls fail after a restart of all, and how soon is a lost machine repaired?
+
+**On 400, with 2 billion items:**
+
+3. Do cold servers and clients take the peak within 30 s, and is a pause of all over within 5?
+4. Why do calls fail after a zone's cut? The bench now counts each second's failures by cause, and every machine records what its host takes in each second.
+5. What gives first on the way to three times the peak, with 200 load machines?
+6. Where does the time go at full size?
