@@ -67,7 +67,7 @@ final class EarlierPages {
         int row = block.rank(end);
         while (row < block.size
                 && block.cell(row) == end.cell()
-                && !bookmark.precedesTied(block.key(row), ItemName.of(layer.nameBytes, block.id(row)))) {
+                && !bookmark.precedesTied(block.key(row), ItemName.of(layer.utf8(), block.id(row)))) {
             row++;
         }
         return row;

@@ -8,11 +8,8 @@ import dev.meander.protocol.Rows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -24,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The items of one range, as searches read them: a tree of blocks for each layer. Rows come and go in the layout of
  * {@link Rows}, and an item's cell must be that of its row's position. For one thread at a time.
  */
-public final class GroundIndex {
+public final class GroundIndex extends LayerTable {
     private static final int SAMPLES_PER_PART = 64;
 
-    private final Map<String, Layer> layers = new LinkedHashMap<>();
     private long count;
     private long bytes;
     private long memoryBytes;
@@ -60,7 +56,11 @@ public final class GroundIndex {
 
     /** For a row that is part of an array. */
     public void put(long cell, ItemName name, byte[] bytes, int from, int to) {
-        Layer layer = layers.computeIfAbsent(name.layer(), key -> new Layer(key, NameHash.forLayerOf(name)));
+        Layer layer = layer(name.layer());
+        if (layer == null) {
+            layer = new Layer(name.layer(), NameHash.forLayerOf(name));
+            addLayer(layer);
+        }
         tally(layer, -1);
         layer.put(Probe.of(cell, name), new NewRow(bytes, from, to));
         tally(layer, 1);
@@ -69,14 +69,14 @@ public final class GroundIndex {
 
     /** Takes a layer that it does not have yet. */
     void add(Layer layer, long itsLastCell) {
-        layers.put(layer.name, layer);
+        addLayer(layer);
         tally(layer, 1);
         include(layer.root.cell(0), itsLastCell);
     }
 
     /** Returns the row. */
     public byte @Nullable [] remove(long cell, ItemName name) {
-        Layer layer = layers.get(name.layer());
+        Layer layer = layer(name.layer());
         if (layer == null) {
             return null;
         }
@@ -84,15 +84,16 @@ public final class GroundIndex {
         byte[] row = layer.remove(Probe.of(cell, name));
         tally(layer, 1);
         if (layer.isEmpty()) {
-            layers.remove(layer.name);
+            dropLayer(layer);
         }
         return row;
     }
 
     /** Removes all items of the layer, and then gives the row and cell of each that was newer than that version, in key order. */
     public void removeLayer(String name, long version, ObjLongConsumer<byte[]> newer) {
-        Layer layer = layers.remove(name);
+        Layer layer = layer(name);
         if (layer != null) {
+            dropLayer(layer);
             tally(layer, -1);
             forEachNewer(layer.root, version, newer);
         }
@@ -114,20 +115,19 @@ public final class GroundIndex {
         rest.mayRepeat = mayRepeat;
         rest.include(Math.max(firstCell, from.cell()), lastCell);
         lastCell = Math.min(lastCell, from.hash() == 0 ? from.cell() - 1 : from.cell());
-        for (Iterator<Layer> own = layers.values().iterator(); own.hasNext(); ) {
-            Layer layer = own.next();
+        for (Layer layer : List.copyOf(allLayers())) {
             if (layer.root.endsBefore(from)) {
                 continue;
             }
             tally(layer, -1);
             Layer moved = layer;
             if (layer.root.rank(from) == 0) {
-                own.remove();
+                dropLayer(layer);
             } else {
                 moved = layer.splitOff(from);
                 tally(layer, 1);
             }
-            rest.layers.put(moved.name, moved);
+            rest.addLayer(moved);
             rest.tally(moved, 1);
         }
         return rest;
@@ -137,9 +137,11 @@ public final class GroundIndex {
     public void absorb(GroundIndex higher) {
         mayRepeat |= higher.mayRepeat;
         include(higher.firstCell, higher.lastCell);
-        for (Layer next : higher.layers.values()) {
-            Layer layer = layers.putIfAbsent(next.name, next);
-            if (layer != null) {
+        for (Layer next : higher.allLayers()) {
+            Layer layer = layer(next.name);
+            if (layer == null) {
+                addLayer(next);
+            } else {
                 mayRepeat = mayRepeat || Overlap.between(layer.root, next.root);
                 tally(layer, -1);
                 layer.absorb(next);
@@ -153,11 +155,11 @@ public final class GroundIndex {
     }
 
     public int layerCount() {
-        return layers.size();
+        return allLayers().size();
     }
 
     public long count(String layer) {
-        Layer found = layers.get(layer);
+        Layer found = layer(layer);
         return found == null ? 0 : found.root.count();
     }
 
@@ -188,7 +190,7 @@ public final class GroundIndex {
         long step = Math.max(1, count / ((long) Math.max(parts, 8) * SAMPLES_PER_PART));
         List<Key> sample = new ArrayList<>();
         long rank = step / 2;
-        for (Layer layer : layers.values()) {
+        for (Layer layer : allLayers()) {
             for (; rank < layer.root.count(); rank += step) {
                 sample.add(layer.root.keyOfRow(rank));
             }
@@ -222,19 +224,14 @@ public final class GroundIndex {
         return start.isBefore(end) ? Optional.of(new Span(start, end)) : Optional.empty();
     }
 
-    @Nullable
-    Layer layer(String name) {
-        return layers.get(name);
-    }
-
     /** The layers with these distinct names, or all if there are none. */
     Collection<Layer> layers(Collection<String> names) {
         if (names.isEmpty()) {
-            return layers.values();
+            return allLayers();
         }
         List<Layer> found = new ArrayList<>(names.size());
         for (String name : names) {
-            Layer layer = layers.get(name);
+            Layer layer = layer(name);
             if (layer != null) {
                 found.add(layer);
             }
@@ -254,7 +251,7 @@ public final class GroundIndex {
     }
 
     private @Nullable Block blockOf(ItemName name, Probe probe) {
-        Layer layer = layers.get(name.layer());
+        Layer layer = layer(name.layer());
         return layer == null ? null : layer.root.blockOf(probe);
     }
 

@@ -140,7 +140,7 @@ final class Hits {
             return 0;
         }
         return RowGroup.SIZES_BYTES
-                + layers[hit].nameBytes.length
+                + layers[hit].nameBytes
                 + Columns.headBytes(theirLengths)
                 + (withValues ? Columns.valueBytes(theirLengths) : 0)
                 + (withAttributes

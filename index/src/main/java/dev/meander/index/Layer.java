@@ -2,6 +2,8 @@ package dev.meander.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.meander.geo.Key;
 import dev.meander.protocol.IdHash;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,13 @@ final class Layer {
     /** This object, its name, its hasher and its entry in the range's map. */
     private static final int OBJECT_BYTES = 192;
 
+    private static final Interner<String> NAMES = Interners.newWeakInterner();
+
+    /** The same object in all ranges, which keeps it in the cache. */
     final String name;
-    final byte[] nameBytes;
+
+    final int nameBytes;
+
     /** Tells the same id in two layers apart, in a table of {@link IdHash}es. */
     final long idHashOffset;
 
@@ -21,10 +28,15 @@ final class Layer {
     final NameHash hasher;
 
     Layer(String name, NameHash hasher) {
-        this.name = name;
-        this.nameBytes = name.getBytes(UTF_8);
-        this.idHashOffset = 2 * IdHash.of(nameBytes, 0, nameBytes.length);
+        this.name = NAMES.intern(name);
+        this.nameBytes = utf8().length;
+        this.idHashOffset = 2 * IdHash.of(utf8(), 0, nameBytes);
         this.hasher = hasher;
+    }
+
+    /** Of the name. */
+    byte[] utf8() {
+        return name.getBytes(UTF_8);
     }
 
     void put(Probe probe, NewRow row) {

@@ -41,7 +41,7 @@ final class Pile implements Comparable<Pile> {
         }
         int order = key().compareTo(other.key());
         if (order == 0) {
-            order = Arrays.compareUnsigned(hits.layers[hit].nameBytes, hits.layers[other.hit].nameBytes);
+            order = Arrays.compareUnsigned(hits.layers[hit].utf8(), hits.layers[other.hit].utf8());
         }
         return order != 0 ? order : hits.blocks[hit].compareId(row(), hits.blocks[other.hit], other.row());
     }

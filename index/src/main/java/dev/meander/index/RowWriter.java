@@ -75,7 +75,7 @@ final class RowWriter {
         }
         int heads = Columns.headBytes(lengths);
         int values = hits.withValues() ? Columns.valueBytes(lengths) : 0;
-        RowGroup.putStart(out, hits.layers[first].nameBytes, rows, heads, values, attributes);
+        RowGroup.putStart(out, hits.layers[first].utf8(), rows, heads, values, attributes);
         headTo = out.position();
         valueTo = headTo + heads;
         lengthTo = valueTo + values;

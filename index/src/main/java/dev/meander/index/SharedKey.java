@@ -48,7 +48,7 @@ final class SharedKey {
     private static List<Row> takeRows(Hits hits) {
         List<Row> rows = new ArrayList<>();
         for (int hit = 0; hit < hits.size; hit++) {
-            byte[] layer = hits.layers[hit].nameBytes;
+            byte[] layer = hits.layers[hit].utf8();
             for (long rest = hits.rows[hit]; rest != 0; rest &= rest - 1) {
                 int row = Long.numberOfTrailingZeros(rest);
                 rows.add(new Row(ItemName.of(layer, hits.blocks[hit].id(row)), hit, row));

@@ -187,7 +187,10 @@ final class CallMetrics {
                 Lists.transform(request.getFetch().getPlacesList(), place -> ItemName.layerOf(place.getName()));
             case WRITE ->
                 Lists.transform(request.getWrite().getWritesList(), write -> ItemName.layerOf(write.getName()));
-            case LOCATE -> layersOf(request.getLocate()).toList();
+            case LOCATE ->
+                request.getLocate().getName().isEmpty()
+                        ? layersOf(request.getLocate()).toList()
+                        : List.of(ItemName.layerOf(request.getLocate().getName()));
             default -> request.getQuery().getLayersList();
         };
     }

@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
 /** Gathers one link's frames in pooled buffers until the end of the loop's pass. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches the link's exceptionCaught.
 final class Outbox {
-    private static final int FLUSH_BYTES = 256 << 10;
+    private static final int FLUSH_BYTES = WarmBuffers.BYTES * 2 / 3;
     private static final int MIN_BUFFER_BYTES = 512;
+    private static final int MIN_BORROWED_BYTES = 4 << 10;
     private static final int MAX_SPARE_BYTES = 32 << 10;
 
     private final PassLoop loop;
     private final Channel channel;
     private @Nullable ByteBuf open;
+
+    /** The buffer that the loop has lent for this flush. */
+    private @Nullable ByteBuf borrowed;
+
     private int gatheredBytes;
     private int lastFlushBytes;
     private boolean queued;
@@ -43,11 +48,28 @@ final class Outbox {
             handOver();
             // Back-pressure counts bytes, not capacity, so spare room stays in proportion to what is sent.
             int spare = Math.min(MAX_SPARE_BYTES, Math.max(3 * gatheredBytes, lastFlushBytes));
-            buffer = channel.alloc().ioBuffer(Math.max(MIN_BUFFER_BYTES, bytes + spare));
+            buffer = borrow(bytes + spare);
+            if (buffer == null) {
+                buffer = channel.alloc().ioBuffer(Math.max(MIN_BUFFER_BYTES, bytes + spare));
+            }
             open = buffer;
         }
         gatheredBytes += bytes;
         return buffer;
+    }
+
+    /** Not while the socket is behind, so that a slow reader keeps at most one. */
+    private @Nullable ByteBuf borrow(int bytes) {
+        if (borrowed != null || bytes < MIN_BORROWED_BYTES || bytes > WarmBuffers.BYTES || !isDrained()) {
+            return null;
+        }
+        borrowed = loop.warmBuffers().lend();
+        return borrowed;
+    }
+
+    private boolean isDrained() {
+        ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+        return waiting == null || waiting.totalPendingWriteBytes() == 0;
     }
 
     /** The buffer that {@link #reserve} has just given. */
@@ -78,7 +100,12 @@ final class Outbox {
             handOver();
             lastFlushBytes = gatheredBytes;
             gatheredBytes = 0;
+            ByteBuf lent = borrowed;
+            borrowed = null;
             channel.flush();
+            if (lent != null) {
+                loop.warmBuffers().takeBack(lent);
+            }
             onChange.run();
         }
     }
@@ -93,8 +120,7 @@ final class Outbox {
      * under TLS it falls with each record, while the last of them keeps its whole buffer.
      */
     long unsentBytes() {
-        ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
-        if (waiting == null || waiting.totalPendingWriteBytes() == 0) {
+        if (isDrained()) {
             sentBytes = handedBytes;
         } else if (!awaitsDrain) {
             awaitsDrain = true;

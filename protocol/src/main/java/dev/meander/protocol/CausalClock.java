@@ -24,15 +24,19 @@ public final class CausalClock {
     /** What the offset has been, by the monotonic time at which it rose. */
     private final ConcurrentSkipListMap<Long, Long> steps = new ConcurrentSkipListMap<>();
 
+    private record Step(long nanos, long offset) {}
+
     private volatile long offset;
-    private long steppedOffset;
+
+    /** The last of those, which is nearly always the one that is asked for. */
+    private volatile Step last;
 
     public CausalClock(Loop loop) {
         this.loop = loop;
         long now = loop.nanos();
         offset = 1 - now;
-        steppedOffset = offset;
         steps.put(now, offset);
+        last = new Step(now, offset);
     }
 
     public long now() {
@@ -46,6 +50,10 @@ public final class CausalClock {
 
     /** The least that it has read at this moment of the monotonic clock. */
     public long leastAt(long nanos) {
+        Step newest = last;
+        if (newest.nanos < nanos) {
+            return nanos + newest.offset;
+        }
         Map.Entry<Long, Long> step = steps.lowerEntry(nanos);
         return step == null ? 0 : nanos + step.getValue();
     }
@@ -58,9 +66,9 @@ public final class CausalClock {
         if (reading - now > offset) {
             offset = reading - now;
         }
-        if (offset - steppedOffset > GRAIN_NANOS) {
-            steppedOffset = offset;
-            steps.put(now, steppedOffset);
+        if (offset - last.offset > GRAIN_NANOS) {
+            steps.put(now, offset);
+            last = new Step(now, offset);
             if (steps.size() > MAX_STEPS) {
                 steps.pollFirstEntry();
             }

@@ -1,14 +1,17 @@
 package dev.meander.server.base;
 
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets query threads read what only the server's loop changes. A waiting writer keeps new readers out, and may take the
- * lock again while it holds it.
+ * Lets query threads read what only the server's loop changes. A waiting writer keeps new readers out, so a reader must not
+ * take the lock twice. A writer may, in either way.
+ *
+ * <p>It extends the library's lock so that taking it touches one object. A search seldom finds that in the cache.
  */
-public final class SharedLock {
+@SuppressWarnings("serial")
+public final class SharedLock extends StampedLock {
     /** Some 30 µs. Most holders are done by then, which is sooner than it takes to sleep and be woken. */
     private static final int SPINS = 1000;
 
@@ -18,41 +21,57 @@ public final class SharedLock {
      */
     private static final Object WAITING_WRITER = new Object();
 
-    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    /** Set under this object's monitor, at which readers then queue. Left alone, they would pass the writer for ever. */
+    private volatile boolean writerWaits;
+
+    /** A thread can find itself here only while it holds the lock. */
+    private @Nullable Thread writer;
+
+    private int writerHolds;
 
     /** Brings the lock into the cache. */
     public int touch() {
-        return lock.getReadLockCount();
+        return getReadLockCount();
     }
 
     public void lockRead() {
-        if (lock.isWriteLocked()) {
-            spinWhile(lock::isWriteLocked);
+        if ((!writerWaits && tryReadLock() != 0) || reenter()) {
+            return;
         }
-        lock.readLock().lock();
+        spinWhile(() -> writerWaits || isWriteLocked());
+        synchronized (this) {
+            readLock();
+        }
     }
 
     /** For a very short read. It goes ahead of a writer that waits, but not of one that has begun. */
     public boolean tryLockRead() {
-        return lock.readLock().tryLock();
+        return tryReadLock() != 0 || reenter();
     }
 
     public void unlockRead() {
-        lock.readLock().unlock();
-    }
-
-    public void lockWrite() {
-        Lock write = lock.writeLock();
-        if (!write.tryLock()) {
-            spinWhile(() -> lock.getReadLockCount() > 0);
-            synchronized (WAITING_WRITER) {
-                write.lock();
-            }
+        if (!tryUnlockRead()) {
+            unlockWrite();
         }
     }
 
+    public void lockWrite() {
+        if (reenter()) {
+            return;
+        }
+        if (tryWriteLock() == 0) {
+            spinWhile(this::isReadLocked);
+            awaitReaders();
+        }
+        writer = Thread.currentThread();
+        writerHolds = 1;
+    }
+
     public void unlockWrite() {
-        lock.writeLock().unlock();
+        if (--writerHolds == 0) {
+            writer = null;
+            tryUnlockWrite();
+        }
     }
 
     public void write(Runnable change) {
@@ -62,6 +81,24 @@ public final class SharedLock {
         } finally {
             unlockWrite();
         }
+    }
+
+    private void awaitReaders() {
+        synchronized (WAITING_WRITER) {
+            synchronized (this) {
+                writerWaits = true;
+                writeLock();
+                writerWaits = false;
+            }
+        }
+    }
+
+    private boolean reenter() {
+        boolean holds = Thread.currentThread().equals(writer);
+        if (holds) {
+            writerHolds++;
+        }
+        return holds;
     }
 
     private static void spinWhile(BooleanSupplier held) {
