@@ -11,6 +11,7 @@ import dev.meander.gateway.common.Worker;
 import dev.meander.gateway.http.HttpConnection;
 import dev.meander.gateway.resp.DropsInDoubt;
 import dev.meander.gateway.resp.RespConnection;
+import dev.meander.net.CongestionControl;
 import dev.meander.net.NettyRuntime;
 import dev.meander.net.TlsHandler;
 import dev.meander.protocol.AccessGrants;
@@ -236,6 +237,7 @@ public final class Gateway implements AutoCloseable {
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
             channel.config().setOptions(LINUX_OPTIONS);
+            CongestionControl.choose(channel);
             channel.pipeline().addLast(new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel registered) {

@@ -1,6 +1,7 @@
 package dev.meander.net;
 
 import static dev.meander.net.Probe.next;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,8 +9,10 @@ import dev.meander.protocol.Link;
 import dev.meander.protocol.Protocol;
 import dev.meander.wire.Message;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +45,26 @@ class SocketsTest {
                         .isFalse();
                 next(client.received);
             }
+        }
+    }
+
+    @Test
+    void aLinkWithinOneMachineIsNotPaced() throws Exception {
+        assumeTrue(Epoll.isAvailable());
+        try (Probe server = new Probe(Security.none());
+                Probe client = new Probe(Security.none())) {
+            Channel socket = Sockets.client(client.runtime.eventLoop())
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(InetAddress.getLoopbackAddress(), server.listen())
+                    .sync()
+                    .channel();
+            // The machine may have been taken away in the middle of the handshake.
+            assumeTrue(((EpollSocketChannel) socket).tcpInfo().rtt() < 1000);
+
+            CongestionControl.choose(socket);
+
+            assertThat(US_ASCII.decode(socket.config().getOption(CongestionControl.NAME)).toString())
+                    .isEqualTo("reno");
         }
     }
 
