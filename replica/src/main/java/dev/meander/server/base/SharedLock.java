@@ -1,14 +1,14 @@
 package dev.meander.server.base;
 
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets query threads read what only the server's loop changes. A waiting writer keeps new readers out, so a reader must not
  * take the lock twice. A writer may, in either way.
  *
- * <p>It extends the library's lock so that taking it touches one object. A search seldom finds that in the cache.
+ * <p>It extends the library's lock so that a reader touches one object. A search seldom finds that in the cache.
  */
 @SuppressWarnings("serial")
 public final class SharedLock extends StampedLock {
@@ -24,14 +24,12 @@ public final class SharedLock extends StampedLock {
     /** Set under this object's monitor, at which readers then queue. Left alone, they would pass the writer for ever. */
     private volatile boolean writerWaits;
 
-    /** A thread can find itself here only while it holds the lock. */
-    private @Nullable Thread writer;
-
-    private int writerHolds;
+    /** Counts the holds of the one writer. */
+    private final ReentrantLock writer = new ReentrantLock();
 
     /** Brings the lock into the cache. */
     public int touch() {
-        return getReadLockCount();
+        return getReadLockCount() + (writer.isLocked() ? 1 : 0);
     }
 
     public void lockRead() {
@@ -56,22 +54,18 @@ public final class SharedLock extends StampedLock {
     }
 
     public void lockWrite() {
-        if (reenter()) {
-            return;
-        }
-        if (tryWriteLock() == 0) {
+        writer.lock();
+        if (writer.getHoldCount() == 1 && tryWriteLock() == 0) {
             spinWhile(this::isReadLocked);
             awaitReaders();
         }
-        writer = Thread.currentThread();
-        writerHolds = 1;
     }
 
     public void unlockWrite() {
-        if (--writerHolds == 0) {
-            writer = null;
+        if (writer.getHoldCount() == 1) {
             tryUnlockWrite();
         }
+        writer.unlock();
     }
 
     public void write(Runnable change) {
@@ -94,11 +88,7 @@ public final class SharedLock extends StampedLock {
     }
 
     private boolean reenter() {
-        boolean holds = Thread.currentThread().equals(writer);
-        if (holds) {
-            writerHolds++;
-        }
-        return holds;
+        return writer.isHeldByCurrentThread() && writer.tryLock();
     }
 
     private static void spinWhile(BooleanSupplier held) {
