@@ -10,35 +10,15 @@ import org.jspecify.annotations.Nullable;
 /** A running system that holds the data, and one way of talking to it. */
 interface Contender {
     /** A circle of one layer; {@code limit} is 0, or asks for the nearest so many. Above 0, {@code battery} is the least that an item of the fleet must have. */
-    record Ask(
-            String layer,
-            Position centre,
-            double radiusMeters,
-            int limit,
-            int battery,
-            @Nullable PageEnd after) {
-        Ask(String layer, Position centre, double radiusMeters, int limit, int battery) {
-            this(layer, centre, radiusMeters, limit, battery, null);
-        }
+    record Ask(String layer, Position centre, double radiusMeters, int limit, int battery) {}
 
-        Ask(String layer, Position centre, double radiusMeters, int limit) {
-            this(layer, centre, radiusMeters, limit, 0);
-        }
-    }
-
-    /** Where the page before has ended. Only Meander has pages. */
-    record PageEnd(String cursor, double meters) {}
-
-    /** An item at a position: a row of an answer, or where a move takes it. The value is empty unless values are compared. */
+    /** A row of an answer. The value is empty unless values are compared. */
     record Spot(String id, double lat, double lon, String value) {
         Spot(String id, double lat, double lon) {
             this(id, lat, lon, "");
         }
     }
 
-    /** Without a value it keeps the one that the item has. */
-    @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Move(Spot to, byte @Nullable [] value) {}
 
     /** One thread's line to the system. Everything in a call is sent before any reply is awaited. */
     interface Session extends AutoCloseable {
@@ -47,8 +27,6 @@ interface Contender {
 
         void find(Ask ask, Consumer<Spot> found) throws IOException, SQLException;
 
-        /** Returns once every move is durable. */
-        void move(List<Move> moves) throws IOException, SQLException;
 
         @Override
         void close() throws SQLException;

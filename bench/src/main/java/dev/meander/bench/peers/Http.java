@@ -63,10 +63,6 @@ final class Http implements Contender, Contender.Session {
         }
     }
 
-    @Override
-    public void move(List<Move> moves) {
-        throw new UnsupportedOperationException("only circles are compared through the gateway");
-    }
 
     @Override
     public void close() {}

@@ -37,13 +37,12 @@ final class Meander implements Contender {
             programs.onClose(clients.getLast()::close);
         }
         new Stock(places.world, Shard.WHOLE, clients, _ -> {}).load();
-        for (String layer : List.of(Places.RARE, Places.PILE, Places.FLEET)) {
-            List<Write> puts = new ArrayList<>();
-            places.forEachExtra(layer, spot -> puts.add(put(layer, new Move(spot, places.world.value(0)))));
-            for (Outcome outcome : clients.getFirst().batch(puts)) {
-                if (!outcome.saved()) {
-                    throw new IOException("could not load the layer " + layer + ": " + outcome);
-                }
+        List<Write> fleet = new ArrayList<>();
+        places.forEachOfFleet(spot -> fleet.add(Write.put(Places.FLEET, spot.id(), spot.lat(), spot.lon(), places.world.value(0))
+                .fields(Map.of("battery", Places.battery(spot), "state", "free"))));
+        for (Outcome outcome : clients.getFirst().batch(fleet)) {
+            if (!outcome.saved()) {
+                throw new IOException("could not load the fleet: " + outcome);
             }
         }
     }
@@ -81,24 +80,7 @@ final class Meander implements Contender {
         return new Line(clients.get(opened++ % clients.size()).async(), places);
     }
 
-    /** The same question, for what comes after so many of the nearest items. */
-    Ask skipping(Ask ask, int items) {
-        Answer passed = new Line(clients.getFirst().async(), places)
-                .send(new Ask(ask.layer(), ask.centre(), ask.radiusMeters(), items))
-                .join();
-        PageEnd end =
-                new PageEnd(passed.next().orElseThrow(), passed.hits().getLast().distanceMeters());
-        return new Ask(ask.layer(), ask.centre(), ask.radiusMeters(), ask.limit(), 0, end);
-    }
 
-    private static Write put(String layer, Move move) {
-        Spot to = move.to();
-        if (move.value() == null) {
-            return Write.patch(layer, to.id()).at(to.lat(), to.lon());
-        }
-        Write put = Write.put(layer, to.id(), to.lat(), to.lon(), move.value());
-        return layer.equals(Places.FLEET) ? put.fields(Map.of("battery", Places.battery(to), "state", "free")) : put;
-    }
 
     private record Line(AsyncClient client, Places places) implements Session {
         @Override
@@ -116,22 +98,6 @@ final class Meander implements Contender {
             }
         }
 
-        @Override
-        public void move(List<Move> moves) throws IOException {
-            List<Write> writes =
-                    moves.stream().map(move -> put(Places.MAIN, move)).toList();
-            List<CompletableFuture<Boolean>> saved = writes.stream()
-                    .map(write -> client.write(write).handle((_, failure) -> failure == null))
-                    .toList();
-            // An overloaded server refuses a single write, where a batch waits for it. The refusal's cost counts.
-            List<Write> again = IntStream.range(0, writes.size())
-                    .filter(i -> !saved.get(i).join())
-                    .mapToObj(writes::get)
-                    .toList();
-            if (!again.isEmpty() && !client.batch(again).join().stream().allMatch(Outcome::saved)) {
-                throw new IOException("Meander did not save a move");
-            }
-        }
 
         @Override
         public void close() {}
@@ -142,9 +108,7 @@ final class Meander implements Contender {
                     .withoutFields();
             search = places.hasValues(ask.layer()) ? search : search.withoutValues();
             search = ask.battery() > 0 ? search.where("battery", ">=", ask.battery()) : search;
-            search = ask.limit() > 0 ? search.nearest(ask.limit()) : search;
-            return client.search(
-                    ask.after() == null ? search : search.after(ask.after().cursor()));
+            return client.search(ask.limit() > 0 ? search.nearest(ask.limit()) : search);
         }
     }
 }

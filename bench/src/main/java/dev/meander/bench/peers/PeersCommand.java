@@ -34,8 +34,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class PeersCommand implements Callable<Integer> {
     private static final int QUERY_DEPTH = 32;
-    private static final int MOVE_DEPTH = 1000;
-    private static final int NEAREST = 20;
+    private static final int NEAREST = 10;
     private static final int HTTP_RESULTS = 100;
     private static final int MIX_SEED = 77;
 
@@ -140,7 +139,6 @@ public final class PeersCommand implements Callable<Integer> {
 
     private List<Map<String, Object>> compareTrials() throws IOException, SQLException {
         Places places = new Places(items, values);
-        List<Map<String, Object>> rows = new ArrayList<>();
         try (Programs programs = newPrograms()) {
             output.progress("Starting the servers, and loading %,d items into each".formatted(items));
             List<Contender> all = new ArrayList<>();
@@ -152,11 +150,8 @@ public final class PeersCommand implements Callable<Integer> {
             }
             Meander meander = new Meander(programs, places);
             all.addFirst(meander);
-            rows.addAll(measure(queries(places, meander, withHashes(all)), places));
-            // Last, because the queries are checked against the data as it was loaded.
-            rows.addAll(measure(moves(all), places));
+            return measure(queries(places, meander, withHashes(all)), places);
         }
-        return rows;
     }
 
     private static List<Contender> withHashes(List<Contender> all) {
@@ -173,7 +168,7 @@ public final class PeersCommand implements Callable<Integer> {
                     "circle-" + results,
                     Trial.PIPELINES,
                     Math.min(QUERY_DEPTH, 40_000 / results),
-                    random -> new Ask(Places.MAIN, places.centre(random), radius, 0));
+                    random -> new Ask(Places.MAIN, places.centre(random), radius, 0, 0));
             all.forEach(contender -> entries.add(new Entry(trial, contender)));
             if (results == HTTP_RESULTS) {
                 all.forEach(contender -> entries.add(new Entry(trial.singly(), contender)));
@@ -182,63 +177,21 @@ public final class PeersCommand implements Callable<Integer> {
                 }
             }
         }
-        Trial nearest = nearest("nearest-1km", places, Places.MAIN, 1000);
-        all.forEach(contender -> entries.add(new Entry(nearest, contender)));
-        entries.add(new Entry(nearest("nearest-40km", places, Places.MAIN, 40_000), meander));
-        entries.add(new Entry(nearest("nearest-rare", places, Places.RARE, 40_000), meander));
-        Trial pile = new Trial(
-                "nearest-pile",
-                Trial.PIPELINES,
-                QUERY_DEPTH,
-                random -> new Ask(
-                        Places.PILE,
-                        World.offset(places.pile, random.nextDouble(-100, 100), random.nextDouble(-100, 100)),
-                        1000,
-                        NEAREST));
-        entries.add(new Entry(pile, meander));
         for (int share : Places.FLEET_SHARES) {
             Trial filtered = new Trial(
                     "where-" + share,
                     Trial.PIPELINES,
                     QUERY_DEPTH,
-                    random -> new Ask(Places.FLEET, places.centre(random), 1000, NEAREST / 2, 100 - share));
+                    random -> new Ask(Places.FLEET, places.centre(random), 1000, NEAREST, 100 - share));
             all.stream()
                     .filter(contender -> !(contender instanceof Redis))
                     .forEach(contender -> entries.add(new Entry(filtered, contender)));
         }
-        entries.add(new Entry(page(1, places, meander), meander));
-        entries.add(new Entry(page(50, places, meander), meander));
         return entries;
     }
 
-    /** Pages of 10, round so many centres that their rows do not stay in the processor's caches. */
-    private static Trial page(int number, Places places, Meander meander) {
-        Supplier<List<Ask>> asks = Suppliers.memoize(() -> IntStream.range(0, (int) (places.world.items() / 100))
-                .mapToObj(i -> new Ask(Places.MAIN, places.centre(new SplittableRandom(i)), 1_000_000, NEAREST / 2))
-                .map(ask -> number == 1 ? ask : meander.skipping(ask, (number - 1) * ask.limit()))
-                .toList());
-        return new Trial(
-                "page-" + number,
-                Trial.PIPELINES,
-                QUERY_DEPTH,
-                random -> asks.get().get(random.nextInt(asks.get().size())));
-    }
 
-    private static Trial nearest(String name, Places places, String layer, double radius) {
-        return new Trial(
-                name, Trial.PIPELINES, QUERY_DEPTH, random -> new Ask(layer, places.centre(random), radius, NEAREST));
-    }
 
-    private static List<Entry> moves(List<Contender> all) {
-        List<Entry> entries = new ArrayList<>();
-        for (Trial trial : List.of(
-                new Trial("move-pipelined", Trial.PIPELINES, MOVE_DEPTH, null),
-                new Trial("move-single", Trial.SINGLES, 1, null))) {
-            all.forEach(contender -> entries.add(new Entry(trial, contender)));
-        }
-        entries.add(new Entry(new Trial(Trial.PATCHES, Trial.PIPELINES, MOVE_DEPTH, null), all.getFirst()));
-        return entries;
-    }
 
     /** The systems take turns, so that a slow minute of the machine does not fall on one of them. */
     private List<Map<String, Object>> measure(List<Entry> all, Places places) throws IOException, SQLException {

@@ -23,8 +23,6 @@ import java.util.stream.IntStream;
 /** The data, and what brute force says about it. Redis has no layers, so the cities are of one layer. */
 final class Places {
     static final String MAIN = Layers.BIKES;
-    static final String RARE = "rare";
-    static final String PILE = "pile";
 
     /** Every other item again, with fields. Redis has none. */
     static final String FLEET = "fleet";
@@ -32,13 +30,9 @@ final class Places {
     /** The percentages of the fleet that the timed conditions let through. */
     static final ImmutableList<Integer> FLEET_SHARES = ImmutableList.of(100, 30, 2);
 
-    private static final int ITEMS_PER_RARE = 2000;
-    private static final int ITEMS_PER_PILED = 10;
     private static final int ITEMS_PER_FLEET = 2;
-    private static final double MOVE_METERS = 50;
 
     final World world;
-    final Position pile;
 
     private final boolean values;
 
@@ -46,7 +40,6 @@ final class Places {
     Places(long items, boolean values) {
         this.values = values;
         world = new World(1, items, 0, new Layers(List.of(0, 0, 100, 0)), values, 0);
-        pile = World.offset(world.centres().getFirst(), 60_000, 0);
     }
 
     boolean hasValues(String layer) {
@@ -57,12 +50,6 @@ final class Places {
         return spot(MAIN, item, world.position(item));
     }
 
-    /** To somewhere near where the item was loaded. */
-    Move move(long item, SplittableRandom random) {
-        double angle = random.nextDouble(2 * Math.PI);
-        Position to = World.offset(world.position(item), MOVE_METERS * Math.sin(angle), MOVE_METERS * Math.cos(angle));
-        return new Move(spot(MAIN, item, to), world.value(item));
-    }
 
     Position centre(SplittableRandom random) {
         return world.position(random.nextLong(world.items()));
@@ -74,11 +61,9 @@ final class Places {
                 Hashing.murmur3_32_fixed().hashUnencodedChars(spot.id()).asInt(), 100);
     }
 
-    /** The items of any layer but {@link #MAIN}. */
-    void forEachExtra(String layer, Consumer<Spot> action) {
-        int step = layer.equals(RARE) ? ITEMS_PER_RARE : layer.equals(PILE) ? ITEMS_PER_PILED : ITEMS_PER_FLEET;
-        for (long item = 0; item < world.items(); item += step) {
-            action.accept(spot(layer, item, layer.equals(PILE) ? pile : world.position(item)));
+    void forEachOfFleet(Consumer<Spot> action) {
+        for (long item = 0; item < world.items(); item += ITEMS_PER_FLEET) {
+            action.accept(spot(FLEET, item, world.position(item)));
         }
     }
 
@@ -106,7 +91,7 @@ final class Places {
         return inside[0];
     }
 
-    /** What is wrong with an answer about the data as loaded, if anything. Items near the rim may go either way. */
+    /** What is wrong with an answer, if anything. Items near the rim may go either way. */
     Optional<String> judge(Ask ask, List<Spot> answer, double tolerance) {
         double rim = ask.radiusMeters();
         if (ask.limit() > 0 && answer.size() >= ask.limit()) {
@@ -115,9 +100,6 @@ final class Places {
         Map<String, Spot> truth = new HashMap<>();
         within(new Ask(ask.layer(), ask.centre(), rim + 2 * tolerance, 0, ask.battery()))
                 .forEach(spot -> truth.put(spot.id(), spot));
-        truth.values()
-                .removeIf(spot ->
-                        ask.after() != null && meters(ask, spot) <= ask.after().meters());
         for (Spot found : answer) {
             Spot real = truth.remove(found.id());
             if (real == null || Geo.distanceMeters(real.lat(), real.lon(), found.lat(), found.lon()) > tolerance) {
@@ -144,17 +126,12 @@ final class Places {
                 inside.add(spot);
             }
         };
-        if (ask.layer().equals(MAIN)) {
-            world.forEachAround(ask.centre(), ask.radiusMeters(), item -> test.accept(spot(item)));
-        } else if (ask.layer().equals(FLEET)) {
-            world.forEachAround(ask.centre(), ask.radiusMeters(), item -> {
-                if (item % ITEMS_PER_FLEET == 0) {
-                    test.accept(spot(item));
-                }
-            });
-        } else {
-            forEachExtra(ask.layer(), test);
-        }
+        int step = ask.layer().equals(FLEET) ? ITEMS_PER_FLEET : 1;
+        world.forEachAround(ask.centre(), ask.radiusMeters(), item -> {
+            if (item % step == 0) {
+                test.accept(spot(item));
+            }
+        });
         return inside;
     }
 

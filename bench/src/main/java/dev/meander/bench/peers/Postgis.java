@@ -56,8 +56,7 @@ final class Postgis implements Contender {
             sql.execute(
                     "CREATE TABLE items_fleet (id text NOT NULL, g geography(Point) NOT NULL, battery int, state text)");
             StringBuilder rows = new StringBuilder();
-            places.forEachExtra(
-                    Places.FLEET,
+            places.forEachOfFleet(
                     spot -> rows.append(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot)
                             + "\tfree\n"));
             try (Writer copy = Postgres.copyInto(connection, "items_fleet")) {
@@ -121,18 +120,6 @@ final class Postgis implements Contender {
             }
         }
 
-        @Override
-        public void move(List<Move> moves) throws SQLException {
-            try (PreparedStatement update =
-                    connection.prepareStatement("UPDATE items SET g = ?::geography WHERE id = ?")) {
-                for (Move move : moves) {
-                    update.setString(1, point(move.to().lat(), move.to().lon()));
-                    update.setString(2, move.to().id());
-                    update.addBatch();
-                }
-                update.executeBatch();
-            }
-        }
 
         @Override
         public void close() throws SQLException {

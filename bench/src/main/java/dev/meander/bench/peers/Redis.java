@@ -165,11 +165,6 @@ final class Redis implements Contender {
             }
         }
 
-        @Override
-        public void move(List<Move> moves) throws IOException {
-            moves.forEach(move -> add(move.to()));
-            awaitDurable(moves.size());
-        }
 
         @Override
         public void close() {
@@ -198,9 +193,6 @@ final class Redis implements Contender {
                     "" + ask.centre().lon(),
                     "" + ask.centre().lat()));
             words.addAll(List.of("BYRADIUS", "" + ask.radiusMeters(), "m", hashes ? "WITHHASH" : "WITHCOORD"));
-            if (ask.limit() > 0) {
-                words.addAll(List.of("ASC", "COUNT", "" + ask.limit()));
-            }
             connection.sendCommand(Command.GEOSEARCH, words.toArray(String[]::new));
         }
     }
