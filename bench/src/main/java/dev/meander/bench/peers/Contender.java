@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A running system that holds the data, and one way of talking to it. */
 interface Contender {
@@ -19,14 +18,12 @@ interface Contender {
         }
     }
 
-
     /** One thread's line to the system. Everything in a call is sent before any reply is awaited. */
     interface Session extends AutoCloseable {
         /** Receives every answer whole, and returns how many items they held. */
         long count(List<Ask> asks) throws IOException, SQLException;
 
         void find(Ask ask, Consumer<Spot> found) throws IOException, SQLException;
-
 
         @Override
         void close() throws SQLException;

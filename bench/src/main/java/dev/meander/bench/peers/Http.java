@@ -63,7 +63,6 @@ final class Http implements Contender, Contender.Session {
         }
     }
 
-
     @Override
     public void close() {}
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three servers with their defaults, through the Java client. */
@@ -38,8 +37,9 @@ final class Meander implements Contender {
         }
         new Stock(places.world, Shard.WHOLE, clients, _ -> {}).load();
         List<Write> fleet = new ArrayList<>();
-        places.forEachOfFleet(spot -> fleet.add(Write.put(Places.FLEET, spot.id(), spot.lat(), spot.lon(), places.world.value(0))
-                .fields(Map.of("battery", Places.battery(spot), "state", "free"))));
+        places.forEachOfFleet(
+                spot -> fleet.add(Write.put(Places.FLEET, spot.id(), spot.lat(), spot.lon(), places.world.value(0))
+                        .fields(Map.of("battery", Places.battery(spot), "state", "free"))));
         for (Outcome outcome : clients.getFirst().batch(fleet)) {
             if (!outcome.saved()) {
                 throw new IOException("could not load the fleet: " + outcome);
@@ -80,8 +80,6 @@ final class Meander implements Contender {
         return new Line(clients.get(opened++ % clients.size()).async(), places);
     }
 
-
-
     private record Line(AsyncClient client, Places places) implements Session {
         @Override
         public long count(List<Ask> asks) {
@@ -97,7 +95,6 @@ final class Meander implements Contender {
                 found.accept(new Spot(row.id(), row.lat(), row.lon(), value));
             }
         }
-
 
         @Override
         public void close() {}

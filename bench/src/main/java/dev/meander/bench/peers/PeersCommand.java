@@ -2,7 +2,6 @@ package dev.meander.bench.peers;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Suppliers;
 import dev.meander.bench.Output;
 import dev.meander.bench.peers.Contender.Ask;
 import dev.meander.bench.peers.Trial.Timing;
@@ -16,12 +15,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -189,9 +185,6 @@ public final class PeersCommand implements Callable<Integer> {
         }
         return entries;
     }
-
-
-
 
     /** The systems take turns, so that a slow minute of the machine does not fall on one of them. */
     private List<Map<String, Object>> measure(List<Entry> all, Places places) throws IOException, SQLException {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import dev.meander.bench.peers.Contender.Ask;
-import dev.meander.bench.peers.Contender.Move;
 import dev.meander.bench.peers.Contender.Spot;
 import dev.meander.bench.world.Layers;
 import dev.meander.bench.world.World;
@@ -49,7 +48,6 @@ final class Places {
     Spot spot(long item) {
         return spot(MAIN, item, world.position(item));
     }
-
 
     Position centre(SplittableRandom random) {
         return world.position(random.nextLong(world.items()));

@@ -56,9 +56,8 @@ final class Postgis implements Contender {
             sql.execute(
                     "CREATE TABLE items_fleet (id text NOT NULL, g geography(Point) NOT NULL, battery int, state text)");
             StringBuilder rows = new StringBuilder();
-            places.forEachOfFleet(
-                    spot -> rows.append(spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot)
-                            + "\tfree\n"));
+            places.forEachOfFleet(spot -> rows.append(
+                    spot.id() + "\t" + point(spot.lat(), spot.lon()) + "\t" + Places.battery(spot) + "\tfree\n"));
             try (Writer copy = Postgres.copyInto(connection, "items_fleet")) {
                 copy.append(rows);
             }
@@ -119,7 +118,6 @@ final class Postgis implements Contender {
                 }
             }
         }
-
 
         @Override
         public void close() throws SQLException {

@@ -165,7 +165,6 @@ final class Redis implements Contender {
             }
         }
 
-
         @Override
         public void close() {
             connection.close();

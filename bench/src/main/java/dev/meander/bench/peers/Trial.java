@@ -2,19 +2,14 @@ package dev.meander.bench.peers;
 
 import com.google.common.util.concurrent.Futures;
 import dev.meander.bench.peers.Contender.Ask;
-import dev.meander.bench.peers.Contender.Move;
 import dev.meander.bench.peers.Contender.Session;
 import dev.meander.bench.peers.Contender.Spot;
 import dev.meander.bench.report.CpuMeter;
-import dev.meander.geo.Geo;
-import dev.meander.geo.Position;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,13 +17,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One kind of search in a closed loop: each session sends {@code depth} of them, waits for all, and goes again. */
 record Trial(String name, int sessions, int depth, Function<SplittableRandom, Ask> asks) {
     static final int PIPELINES = 4;
     static final int SINGLES = 32;
-
 
     private static final int CHECKS = 20;
 
@@ -90,6 +83,4 @@ record Trial(String name, int sessions, int depth, Function<SplittableRandom, As
     private List<Ask> draw(SplittableRandom random, int count) {
         return Stream.generate(() -> asks.apply(random)).limit(count).toList();
     }
-
-
 }
