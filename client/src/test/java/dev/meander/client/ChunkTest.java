@@ -32,13 +32,10 @@ class ChunkTest {
             List<Chunk> chunks = Chunk.of((seed % 2 == 0 ? reply : Version4Rows.toPacks(reply)).build());
             BitSet leftOut = BitSet.valueOf(new long[] {random.nextLong() >>> random.nextInt(Long.SIZE)})
                     .get(0, items.size());
-            List<Chunk> pieces = new ArrayList<>();
             List<Chunk> rest = new ArrayList<>();
-            chunks.get(0).addPieces(random.nextInt(1, 20), pieces);
             chunks.get(0).addWithout(leftOut, rest);
 
             assertThat(read(chunks)).as("seed %d", seed).isEqualTo(items);
-            assertThat(read(pieces)).isEqualTo(items);
             assertThat(read(rest))
                     .isEqualTo(IntStream.range(0, items.size())
                             .filter(i -> !leftOut.get(i))

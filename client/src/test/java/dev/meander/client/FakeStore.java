@@ -255,9 +255,20 @@ final class FakeStore {
                                 .build())
                         .toList(),
                 false);
-        List<Chunk> chunks = new ArrayList<>();
-        Chunk.of(reply.build()).get(0).addPieces(SeenNames.MAX_ROWS, chunks);
-        return chunks;
+        return Chunk.of(reply.build());
+    }
+
+    /** Adds the chunk's names, and gives the positions of those that were there already. */
+    static List<Integer> addAll(SeenNames seen, Chunk chunk) {
+        List<Integer> repeats = new ArrayList<>();
+        RowGroup rows = chunk.rows();
+        for (int first = 0; first < chunk.count; first += SeenNames.MAX_ROWS) {
+            long met = seen.addNext(chunk.layer, rows, Math.min(SeenNames.MAX_ROWS, chunk.count - first));
+            for (; met != 0; met &= met - 1) {
+                repeats.add(first + Long.numberOfTrailingZeros(met));
+            }
+        }
+        return repeats;
     }
 
     static void addRows(QueryReply.Builder reply, List<WireItem> items, boolean values) {

@@ -123,7 +123,7 @@ final class LogicBenchmark implements Network {
         for (int round = 0; round < 3; round++) {
             SeenNames seen = new SeenNames(1, 2, 1500, new HashPage.Pool());
             long start = System.nanoTime();
-            pages.forEach(seen::addAll);
+            pages.forEach(page -> FakeStore.addAll(seen, page));
             System.out.printf(
                     "deduplication %.0f ns and %.1f bytes a name%n",
                     (System.nanoTime() - start) / (double) names, seen.bytes() / (double) names);

@@ -227,7 +227,7 @@ class StreamTest {
         int before = 0;
         for (Chunk chunk : chunks) {
             int first = before;
-            seen.addAll(chunk).stream().forEach(row -> repeats.add(first + row));
+            FakeStore.addAll(seen, chunk).forEach(row -> repeats.add(first + row));
             before += chunk.count;
         }
         return repeats;

@@ -2,15 +2,15 @@ package dev.meander.client.internal.read;
 
 import dev.meander.client.internal.call.Scope;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Fingerprints;
 import dev.meander.client.internal.rows.SeenNames;
 import dev.meander.geo.Area;
 import dev.meander.protocol.IdHash;
 import dev.meander.protocol.ItemName;
 import dev.meander.protocol.RowGroup;
-import dev.meander.protocol.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +33,14 @@ public abstract class DistinctRows implements Results {
     private @Nullable SeenNames seen;
 
     /** The replies whose names have yet to be looked at. */
-    private final ArrayDeque<Iterator<Chunk>> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<ArrayDeque<Chunk>> backlog = new ArrayDeque<>(0);
     /** The rows so far of the first of them. */
     private List<Chunk> fresh = List.of();
+
+    // Of the chunk that is being looked at: where it has come, and the positions of its repeats.
+    private @Nullable RowGroup cursor;
+    private int looked;
+    private final BitSet repeats = new BitSet(0);
 
     private Runnable onProgress = () -> {};
 
@@ -59,7 +64,7 @@ public abstract class DistinctRows implements Results {
         if (scope.hasEnded()) {
             return;
         }
-        if (alone && (!mayRepeat || areDistinct(chunks))) {
+        if (alone && (!mayRepeat || Fingerprints.areDistinct(chunks))) {
             deliver(chunks);
             return;
         }
@@ -67,9 +72,7 @@ public abstract class DistinctRows implements Results {
             seen = scope.seenNames(key0, key1, Chunk.count(chunks));
             fresh = new ArrayList<>();
         }
-        List<Chunk> pieces = new ArrayList<>();
-        chunks.forEach(chunk -> chunk.addPieces(SeenNames.MAX_ROWS, pieces));
-        backlog.add(pieces.iterator());
+        backlog.add(new ArrayDeque<>(chunks));
         if (backlog.size() == 1) {
             runSlice(seen);
         }
@@ -92,17 +95,29 @@ public abstract class DistinctRows implements Results {
 
     /** True if it has finished a reply. */
     private boolean runSlice(SeenNames names) {
-        Iterator<Chunk> reply = backlog.element();
-        for (int left = SLICE_ROWS; left > 0 && reply.hasNext(); ) {
-            Chunk chunk = reply.next();
-            chunk.addWithout(names.addAll(chunk), fresh);
-            left -= chunk.count;
+        ArrayDeque<Chunk> reply = backlog.element();
+        for (int left = SLICE_ROWS; left > 0 && !reply.isEmpty(); ) {
+            Chunk chunk = reply.element();
+            RowGroup rows = cursor == null ? chunk.rows() : cursor;
+            int count = Math.min(SeenNames.MAX_ROWS, chunk.count - looked);
+            for (long met = names.addNext(chunk.layer, rows, count); met != 0; met &= met - 1) {
+                repeats.set(looked + Long.numberOfTrailingZeros(met));
+            }
+            left -= count;
+            looked += count;
+            cursor = rows;
+            if (looked == chunk.count) {
+                reply.remove().addWithout(repeats, fresh);
+                repeats.clear();
+                looked = 0;
+                cursor = null;
+            }
         }
         scope.holdNames(names.bytes());
         if (scope.hasEnded()) {
             return false;
         }
-        boolean finished = !reply.hasNext();
+        boolean finished = reply.isEmpty();
         if (finished) {
             backlog.remove();
             List<Chunk> page = fresh;
@@ -127,26 +142,5 @@ public abstract class DistinctRows implements Results {
     @Override
     public final Area area() {
         return area;
-    }
-
-    /** Repeats are rare, and ruling them out takes a third of the time of remembering names. May wrongly say no. */
-    static boolean areDistinct(List<Chunk> chunks) {
-        int[] prints = new int[4 * Integer.highestOneBit(1 + Chunk.count(chunks) * 3 / 2)];
-        for (Chunk chunk : chunks) {
-            byte[] layerBytes = chunk.layerBytes();
-            long layer = IdHash.of(layerBytes, 0, layerBytes.length);
-            for (RowGroup rows = chunk.rows(); rows.next(); ) {
-                long hash = Rows.idHash(chunk.bytes, rows.headAt()) + 2 * layer;
-                int print = (int) hash | 1;
-                int slot = (int) (hash >>> 32) & (prints.length - 1);
-                for (; prints[slot] != 0; slot = (slot + 1) & (prints.length - 1)) {
-                    if (prints[slot] == print) {
-                        return false;
-                    }
-                }
-                prints[slot] = print;
-            }
-        }
-        return true;
     }
 }

@@ -12,6 +12,7 @@ import dev.meander.client.internal.routing.Replicas.Plan;
 import dev.meander.client.internal.routing.Witnesses;
 import dev.meander.client.internal.rows.ArraySpace;
 import dev.meander.client.internal.rows.Chunk;
+import dev.meander.client.internal.rows.Fingerprints;
 import dev.meander.geo.Area;
 import dev.meander.geo.Circle;
 import dev.meander.geo.ClippedCircle;
@@ -193,7 +194,7 @@ final class PlainSearch implements Calls.FlatReplies {
 
     private void take(WholeAnswer whole, long cameNanos, long confirmedNanos) {
         List<Chunk> chunks = Chunk.of(whole.rowGroups());
-        if (whole.mayRepeat() && !DistinctRows.areDistinct(chunks)) {
+        if (whole.mayRepeat() && !Fingerprints.areDistinct(chunks)) {
             accept(whole.toMessage());
             return;
         }

@@ -93,14 +93,6 @@ public final class Chunk {
         return start.ahead(count);
     }
 
-    /** Adds all rows, as chunks of at most so many. */
-    public void addPieces(int mostRows, List<Chunk> into) {
-        RowGroup rows = rows();
-        for (int left = count; left > 0; left -= mostRows) {
-            into.add(take(rows, Math.min(left, mostRows)));
-        }
-    }
-
     /** Adds all rows but those at these positions. */
     public void addWithout(BitSet leftOut, List<Chunk> into) {
         if (leftOut.isEmpty()) {

@@ -7,7 +7,6 @@ import dev.meander.protocol.RowGroup;
 import dev.meander.protocol.Rows;
 import dev.meander.protocol.SipHash;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,7 +18,7 @@ import java.util.Map;
  * So it never pauses to grow, and its pages can serve the next query.
  */
 public final class SeenNames {
-    /** Of a chunk that is added. */
+    /** That are added at once. */
     public static final int MAX_ROWS = 64;
 
     private final long key0;
@@ -50,28 +49,32 @@ public final class SeenNames {
         Arrays.setAll(directory, at -> pool.take(depth));
     }
 
-    /** Adds every name of the chunk, and gives the positions of the rows whose names were there already. */
-    public BitSet addAll(Chunk chunk) {
-        BitSet repeats = new BitSet(0);
-        SipHash hash = hashOf(chunk.layer);
-        RowGroup rows = chunk.rows();
-        for (int row = 0; rows.next(); row++) {
+    /**
+     * Adds the names of the next so many rows, which are of this layer.
+     *
+     * @return the set of those whose names were there already, as bits
+     */
+    public long addNext(String layer, RowGroup rows, int count) {
+        long repeats = 0;
+        SipHash hash = hashOf(layer);
+        byte[] bytes = rows.bytes();
+        for (int row = 0; row < count && rows.next(); row++) {
             int idAt = rows.headAt() + Rows.HEADER_BYTES;
-            firsts[row] = Rows.hasPackedUuid(chunk.bytes, rows.headAt())
+            firsts[row] = Rows.hasPackedUuid(bytes, rows.headAt())
                     ? hash.first(id, 0, rows.copyId(id, 0))
-                    : hash.first(chunk.bytes, idAt, idAt + rows.idBytes());
+                    : hash.first(bytes, idAt, idAt + rows.idBytes());
             seconds[row] = hash.second();
         }
         // With no branch between them, the rows' cache misses overlap instead of coming one after another.
         long sum = 0;
-        for (int row = 0; row < chunk.count; row++) {
+        for (int row = 0; row < count; row++) {
             sum += directory[index(seconds[row])].touch(firsts[row]);
         }
         touched += sum;
-        for (int row = 0; row < chunk.count; row++) {
+        for (int row = 0; row < count; row++) {
             HashPage page = directory[index(seconds[row])];
             if (!page.add(firsts[row], seconds[row])) {
-                repeats.set(row);
+                repeats |= 1L << row;
             } else if (page.isFull()) {
                 split(page, seconds[row]);
             }
