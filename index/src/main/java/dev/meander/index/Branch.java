@@ -30,9 +30,9 @@ final class Branch extends Node {
     private long memoryBelow;
 
     Branch(int capacity) {
-        keys = new long[2 * capacity];
         children = new Node[capacity];
         boxes = new double[Boxes.WIDTH * capacity];
+        keys = new long[2 * capacity];
     }
 
     /** The block in which the item is, or would be. */
@@ -159,9 +159,9 @@ final class Branch extends Node {
 
     @Override
     Branch cut(int from) {
-        Branch rest = new Branch(size - from);
+        Branch rest = new Branch(size > MAX_CHILDREN ? MAX_CHILDREN + 1 : size - from);
         rest.takeFrom(this, from);
-        resize(size);
+        Arrays.fill(children, size, children.length, null);
         return rest;
     }
 
@@ -190,7 +190,9 @@ final class Branch extends Node {
         if (size + next.size > MAX_CHILDREN * 7 / 8) {
             return false;
         }
-        resize(size + next.size);
+        if (size + next.size > children.length) {
+            resize(size + next.size);
+        }
         takeFrom((Branch) next, 0);
         return true;
     }

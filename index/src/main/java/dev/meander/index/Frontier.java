@@ -95,8 +95,13 @@ final class Frontier {
     }
 
     private void readBatch() {
-        Prefetch.objects(blocks, RowSets.first(batched));
+        int sum = 0;
         for (int i = 0; i < batched; i++) {
+            sum += Prefetch.object(parents[i].branch.children[slots[i]]);
+        }
+        Prefetch.keep(sum);
+        for (int i = 0; i < batched; i++) {
+            blocks[i] = parents[i].branch.children[slots[i]];
             rows[i] = parents[i].straddles(slots[i])
                     ? parents[i].source.entries(blocks[i])
                     : RowSets.first(blocks[i].size);
@@ -122,7 +127,6 @@ final class Frontier {
             return;
         }
         if (branch.hasBlocks) {
-            blocks[batched] = branch.children[slot];
             parents[batched] = parent;
             slots[batched++] = (byte) slot;
         } else {

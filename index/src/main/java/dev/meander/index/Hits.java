@@ -101,6 +101,7 @@ final class Hits {
      */
     @Nullable
     Key shrinkTo(long room) {
+        Prefetch.cells(blocks, size);
         long[] undecided = Arrays.copyOf(rows, size);
         Key stop = null;
         long kept = 0;

@@ -100,6 +100,16 @@ public final class Prefetch {
         arrays(nodes, slots);
     }
 
+    /** Of the first so many blocks. */
+    static void cells(Block[] blocks, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            byte[] data = blocks[i].data;
+            sum += data[0] + data[blocks[i].cellsAt()] + data[blocks[i].headsAt() - 1];
+        }
+        keep(sum);
+    }
+
     static void heads(Block block, long rows) {
         int sum = 0;
         for (long rest = rows; rest != 0; rest &= rest - 1) {
