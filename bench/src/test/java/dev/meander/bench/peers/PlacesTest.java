@@ -23,18 +23,18 @@ class PlacesTest {
 
     @Test
     void aCircleMustBeWholeWithNothingTwice() {
-        Ask ask = new Ask(Places.MAIN, centre, 100, 0);
+        Ask ask = new Ask(Places.MAIN, centre, 100, 0, 0);
         List<Spot> repeated = new ArrayList<>(inside);
         repeated.add(inside.getFirst());
         assertThat(places.judge(ask, inside, 0)).isEmpty();
         assertThat(places.judge(ask, inside.subList(1, inside.size()), 0)).isPresent();
         assertThat(places.judge(ask, repeated, 0)).isPresent();
-        assertThat(places.judge(new Ask(Places.MAIN, centre, 90, 0), inside, 2)).isPresent();
+        assertThat(places.judge(new Ask(Places.MAIN, centre, 90, 0, 0), inside, 2)).isPresent();
     }
 
     @Test
     void theNearestMustBeTheNearestAndNoMore() {
-        Ask ask = new Ask(Places.MAIN, centre, 100, 20);
+        Ask ask = new Ask(Places.MAIN, centre, 100, 20, 0);
         assertThat(places.judge(ask, inside.subList(0, 20), 0)).isEmpty();
         assertThat(places.judge(ask, inside.subList(1, 21), 0)).isPresent();
         assertThat(places.judge(ask, inside.subList(0, 19), 0)).isPresent();
@@ -46,7 +46,7 @@ class PlacesTest {
         List<Spot> bare = inside.stream()
                 .map(spot -> new Spot(spot.id(), spot.lat(), spot.lon()))
                 .toList();
-        assertThat(places.judge(new Ask(Places.MAIN, centre, 100, 0), bare, 0))
+        assertThat(places.judge(new Ask(Places.MAIN, centre, 100, 0, 0), bare, 0))
                 .hasValueSatisfying(problem -> assertThat(problem).contains("wrong value"));
     }
 
