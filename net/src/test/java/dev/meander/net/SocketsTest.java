@@ -63,7 +63,8 @@ class SocketsTest {
 
             CongestionControl.choose(socket);
 
-            assertThat(US_ASCII.decode(socket.config().getOption(CongestionControl.NAME)).toString())
+            assertThat(US_ASCII.decode(socket.config().getOption(CongestionControl.NAME))
+                            .toString())
                     .isEqualTo("reno");
         }
     }

@@ -29,7 +29,8 @@ class PlacesTest {
         assertThat(places.judge(ask, inside, 0)).isEmpty();
         assertThat(places.judge(ask, inside.subList(1, inside.size()), 0)).isPresent();
         assertThat(places.judge(ask, repeated, 0)).isPresent();
-        assertThat(places.judge(new Ask(Places.MAIN, centre, 90, 0, 0), inside, 2)).isPresent();
+        assertThat(places.judge(new Ask(Places.MAIN, centre, 90, 0, 0), inside, 2))
+                .isPresent();
     }
 
     @Test
