@@ -159,7 +159,8 @@ final class ParquetReader {
                 parse(rest).properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
             }
             for (String name : fieldColumns) {
-                if (cells.remove(name) instanceof Object value) {
+                Object value = cells.remove(name);
+                if (value != null) {
                     fields.put(name, value);
                 }
             }
