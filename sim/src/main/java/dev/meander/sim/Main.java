@@ -23,7 +23,11 @@ public final class Main {
                    overload SEED SERVERS CLIENTS CAPACITY SCENE...
                                                  overloads slow servers that carry CAPACITY calls a second; the scenes are
                                                  load:TIMES, pause, blip, restart and zone, and those after the word
-                                                 timeline print each second""";
+                                                 timeline print each second
+                   peak SEED SERVERS CLIENTS THINNING SCENE...
+                                                 plays the brief's peak at the real build's costs, with one call, range and client
+                                                 for every THINNING; the scenes are calm, cold, pause, machine, cut, zone,
+                                                 stadium, steps and past, and timeline prints each second""";
 
     private Main() {}
 
@@ -47,6 +51,11 @@ public final class Main {
                     Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
             new Overload(numbers[0], numbers[1], numbers[2], numbers[3])
                     .run(List.of(args).subList(5, args.length), System.out);
+        } else if (command.matches(
+                "peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|stadium|steps|past|timeline))+")) {
+            int[] numbers =
+                    Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
+            Peak.run(numbers[0], numbers[1], numbers[2], numbers[3], List.of(args).subList(5, args.length), System.out);
         } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {
             Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches("grow( \\d{1,6}){2} \\d{1,12} \\d{1,3}")) {

@@ -11,11 +11,13 @@ import dev.meander.sim.check.Name;
 import dev.meander.sim.check.Point;
 import dev.meander.sim.load.SimClient;
 import dev.meander.sim.load.SimClient.Edit;
+import dev.meander.sim.load.Town;
 import dev.meander.sim.world.Violation;
 import dev.meander.sim.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches and short moves from many clients, which come at random and do not wait for earlier calls. A search must find
@@ -27,6 +29,8 @@ final class OpenLoad {
 
     /** About a metre. */
     private static final double STEP_DEGREES = 1e-5;
+
+    private static final int FANS = 8000;
 
     private static final byte[] VALUE = new byte[100];
 
@@ -45,9 +49,10 @@ final class OpenLoad {
         }
     }
 
-    record Second(Tally searches, Tally writes) {
+    /** The errors' messages are without their numbers. */
+    record Second(Tally searches, Tally writes, Multiset<String> errors) {
         Second() {
-            this(new Tally(), new Tally());
+            this(new Tally(), new Tally(), TreeMultiset.create());
         }
 
         static Second sum(List<Second> seconds) {
@@ -55,6 +60,7 @@ final class OpenLoad {
             for (Second second : seconds) {
                 sum.searches.add(second.searches);
                 sum.writes.add(second.writes);
+                sum.errors.addAll(second.errors);
             }
             return sum;
         }
@@ -68,13 +74,11 @@ final class OpenLoad {
         }
     }
 
-    /** The messages of the errors, without their numbers. */
-    final Multiset<String> errors = TreeMultiset.create();
-
     private final World world;
     private final List<SimClient> clients;
     private final List<Edit> items;
     private final int namesPerItem;
+    private int running;
 
     /** The writes move {@code namesPerItem} other items about each of the {@code items}, so that few meet one another. */
     OpenLoad(World world, List<SimClient> clients, List<Edit> items, int namesPerItem) {
@@ -86,21 +90,32 @@ final class OpenLoad {
 
     /** Schedules the calls of the next second. The result fills as they end. */
     Second offer(int calls) {
+        return offer(calls, null, 0);
+    }
+
+    /** Likewise, with this share of the writes made by a crowd, and an eighth of that share of the searches made in it. */
+    Second offer(int calls, @Nullable Town crowd, double share) {
         Second second = new Second();
         for (int i = 0; i < calls; i++) {
             SimClient client = world.pick(clients);
             Edit item = world.pick(items);
             long due = world.now() + world.random().nextLong(SECONDS);
             boolean writes = world.chance(WRITE_SHARE);
+            Point seat = crowd != null && world.chance(writes ? share : share / 8) ? crowd.place() : null;
             client.loop.at(due, () -> {
                 if (writes) {
-                    count(move(client, item), due, second.writes);
+                    count(seat == null ? move(client, item) : moveFan(client, seat), due, second.writes, second);
                 } else {
-                    count(search(client, item), due, second.searches);
+                    count(seat == null ? search(client, item) : searchFans(client, seat), due, second.searches, second);
                 }
             });
         }
         return second;
+    }
+
+    /** Calls that have been made and have not ended. */
+    int running() {
+        return running;
     }
 
     private CompletableFuture<?> move(SimClient client, Edit item) {
@@ -108,6 +123,14 @@ final class OpenLoad {
         double step = Math.copySign(world.random().nextDouble(STEP_DEGREES), -place.lat());
         String id = item.name().id() + "." + world.random().nextInt(namesPerItem);
         return client.client.put("movers", id, place.lat() + step, place.lon(), VALUE);
+    }
+
+    private CompletableFuture<?> moveFan(SimClient client, Point seat) {
+        return client.client.put("fans", "f" + world.random().nextInt(FANS), seat.lat(), seat.lon(), VALUE);
+    }
+
+    private static CompletableFuture<?> searchFans(SimClient client, Point seat) {
+        return client.client.search(Search.circle(seat.lat(), seat.lon(), 1000).nearest(10));
     }
 
     private CompletableFuture<?> search(SimClient client, Edit item) {
@@ -124,13 +147,15 @@ final class OpenLoad {
                 });
     }
 
-    private void count(CompletableFuture<?> call, long due, Tally tally) {
+    private void count(CompletableFuture<?> call, long due, Tally tally, Second second) {
+        running++;
         var _ = call.whenComplete((_, error) -> {
+            running--;
             if (error == null) {
                 tally.goodMillis.recordValue((world.now() - due) / MILLIS);
             } else {
                 tally.failed++;
-                errors.add(String.valueOf(error.getMessage()).replaceAll("\\d+", "N"));
+                second.errors.add(String.valueOf(error.getMessage()).replaceAll("\\d+", "N"));
             }
         });
     }

@@ -3,6 +3,7 @@ package dev.meander.sim;
 import static dev.meander.sim.world.World.MICROS;
 import static dev.meander.sim.world.World.SECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multisets;
 import dev.meander.server.config.Setting;
@@ -206,7 +207,6 @@ final class Overload {
                 detailed = true;
                 continue;
             }
-            load.errors.clear();
             Outcome outcome = switch (scene) {
                 case "pause" -> pause(PAUSE_SECONDS);
                 case "blip" -> pause(2);
@@ -229,7 +229,7 @@ final class Overload {
             }
             out.println("  " + second.messages);
         }
-        Multisets.copyHighestCountFirst(load.errors).entrySet().stream()
+        Multisets.copyHighestCountFirst(Second.sum(Lists.transform(timeline, Played::calls)).errors()).entrySet().stream()
                 .limit(5)
                 .forEach(error -> out.println(error.getCount() + " times: " + error.getElement()));
     }

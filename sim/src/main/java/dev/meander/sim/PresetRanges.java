@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,6 +45,24 @@ final class PresetRanges {
 
     /** Cuts the power, writes so many ground ranges with their homes, and starts all again. Returns the items to fill them. */
     static List<Edit> restartWith(SimCluster cluster, int ranges, List<Town> towns) {
+        return restartWith(
+                cluster,
+                ranges,
+                towns,
+                (items, _) ->
+                        starts(items.stream().map(item -> item.name().stored().homeKey()), RANGES_PER_HOME * ITEMS_PER_RANGE));
+    }
+
+    /** Likewise, with one equal home for each server that holds items, which the planner leaves as it is. */
+    static List<Edit> restartWithEqualHomes(SimCluster cluster, int ranges, List<Town> towns) {
+        long first = Key.FIRST_HOME.cell();
+        return restartWith(cluster, ranges, towns, (_, servers) -> IntStream.range(0, servers)
+                .mapToObj(i -> new Key(first + (Key.CONTROL.cell() - first) / servers * i, 0))
+                .toList());
+    }
+
+    private static List<Edit> restartWith(
+            SimCluster cluster, int ranges, List<Town> towns, BiFunction<List<Edit>, Integer, List<Key>> homeStarts) {
         List<Edit> items = IntStream.range(0, ranges * ITEMS_PER_RANGE)
                 .mapToObj(i -> Edit.put(
                         new Name("shops", "s" + i), cluster.world.pick(towns).place()))
@@ -73,7 +92,7 @@ final class PresetRanges {
                 cluster,
                 homes,
                 zones,
-                starts(items.stream().map(item -> item.name().stored().homeKey()), RANGES_PER_HOME * ITEMS_PER_RANGE));
+homeStarts.apply(items, zones.stream().mapToInt(List::size).sum()));
         cluster.world.forgetTheDead();
         cluster.machines.forEach(Machine::start);
         return items;

@@ -11,6 +11,7 @@ public final class Processor {
     private long loggedByteNanos;
     private double slowness;
     private double starvation = 1;
+    private double markup = 1;
     private long freeAt;
     private long spentNanos;
 
@@ -40,6 +41,11 @@ public final class Processor {
         return () -> starvation = 1;
     }
 
+    /** The same work takes so many times its price of processor time, as in code that is not yet compiled. */
+    public void setMarkup(double times) {
+        markup = times;
+    }
+
     public long spentNanos() {
         return spentNanos;
     }
@@ -54,12 +60,12 @@ public final class Processor {
         return Math.max(0, freeAt - world.now());
     }
 
-    void charge(int bytes, boolean shared) {
-        spend(messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + bytes * byteNanos);
+    void charge(SimNetwork.Weight weight, int bytes, boolean shared) {
+        spend((long) (markup * (weight.messages() * messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + weight.bytes() * bytes * byteNanos)));
     }
 
     void chargeLog(int bytes) {
-        spend(bytes * loggedByteNanos);
+        spend((long) (markup * bytes * loggedByteNanos));
     }
 
     void chargeTask(long realNanos) {

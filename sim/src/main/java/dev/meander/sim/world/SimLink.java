@@ -110,9 +110,10 @@ final class SimLink implements Link {
         world.witness(Hashing.crc32c().hashBytes(bytes).asInt());
         world.trace(() -> loop.computer + " > " + remote + " " + text(message));
         loop.computer.sentMessages++;
-        loop.processor.charge(bytes.length, sentAt == world.now());
-        loop.computer.tunnel.charge(bytes.length, sentAt == world.now());
-        remote.tunnel.charge(bytes.length, sentAt == world.now());
+        SimNetwork.Weight weight = network.weight.apply(message);
+        loop.processor.charge(weight, bytes.length, sentAt == world.now());
+        loop.computer.tunnel.charge(weight, bytes.length, sentAt == world.now());
+        remote.tunnel.charge(weight, bytes.length, sentAt == world.now());
         sentAt = world.now();
         if (!network.taps.isEmpty()) {
             for (Message readable : StepBundle.spellOut(network.unframed.of(message))) {
@@ -251,7 +252,7 @@ final class SimLink implements Link {
                 // A server that is being timed pays for a copy of its own.
                 handler.received(this, decode(packet.message.toByteArray()));
             } else {
-                loop.processor.charge(packet.bytes, receivedAt == world.now());
+                loop.processor.charge(network.weight.apply(packet.message), packet.bytes, receivedAt == world.now());
                 receivedAt = world.now();
                 if (packet.flat != null) {
                     handler.receivedFlat(this, packet.flat);

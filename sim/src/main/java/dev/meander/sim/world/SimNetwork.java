@@ -43,6 +43,11 @@ public final class SimNetwork {
         public static final Weather FAIR = new Weather(200 * MICROS, 0, 0);
     }
 
+    /** A message is charged as so many, and each of its bytes as so many. */
+    public record Weight(double messages, double bytes) {
+        public static final Weight ONE = new Weight(1, 1);
+    }
+
     private record Path(Computer from, Computer to) {}
 
     private record Listener(
@@ -54,6 +59,7 @@ public final class SimNetwork {
     boolean flatFrames = true;
     final Unframed unframed = new Unframed();
     UnaryOperator<Message> censor = UnaryOperator.identity();
+    Function<Message, Weight> weight = _ -> Weight.ONE;
     final Set<SimLink> links = new LinkedHashSet<>();
     private final Set<SimLink> blocked = new LinkedHashSet<>();
     private final Map<String, Computer> computers = new HashMap<>();
@@ -145,6 +151,11 @@ public final class SimNetwork {
             Message censored = censor.apply(readable);
             return censored.equals(readable) ? message : censored;
         };
+    }
+
+    /** For a run that has only a sample of the calls and ranges. */
+    public void setWeight(Function<Message, Weight> weight) {
+        this.weight = weight;
     }
 
     public Weather weather() {
