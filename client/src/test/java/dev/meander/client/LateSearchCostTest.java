@@ -4,7 +4,6 @@ import static dev.meander.client.VirtualLoop.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.meander.client.ManyServers.Trouble;
-import dev.meander.testkit.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Messages stand in for the client's processor time, which {@link LateCallsBenchmark} measures. */
@@ -14,9 +13,7 @@ class LateSearchCostTest {
         long prompt = messagesOfSearches(Trouble.NONE);
         long late = messagesOfSearches(Trouble.NARROW);
 
-        KnownIssue.shows(
-                "messages of late searches",
-                () -> assertThat(late).as("messages of late searches").isLessThan(prompt * 11 / 10));
+        assertThat(late).as("messages of late searches").isLessThan(prompt * 11 / 10);
     }
 
     private static long messagesOfSearches(Trouble trouble) {

@@ -38,6 +38,40 @@ class WitnessTest {
     }
 
     @Test
+    void lateWitnessesArePingedOneAtATime() {
+        makeAllLate();
+        int before = cluster.received(PING).size();
+
+        searchEveryMillisecond(300).forEach(cluster.loop::await);
+
+        assertThat(cluster.received(PING).size() - before).isBetween(1, 60);
+    }
+
+    @Test
+    void aPingThatWasOnItsWayToALateWitnessConfirmsNoLaterRead() {
+        makeAllLate();
+        searchEveryMillisecond(100);
+        cluster.missedNanos = 60_000 * MS;
+        cluster.searcherHasStoppedClock = true;
+
+        assertThat(cluster.loop.await(client.search(HERE)).explain().requests()).isEqualTo(2);
+    }
+
+    private void makeAllLate() {
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.server(id).replyDelayNanos = 50 * MS);
+        searchEveryMillisecond(300).forEach(cluster.loop::await);
+    }
+
+    private List<CompletableFuture<Answer>> searchEveryMillisecond(int count) {
+        return Stream.generate(() -> {
+                    cluster.loop.runFor(MS);
+                    return client.search(HERE);
+                })
+                .limit(count)
+                .toList();
+    }
+
+    @Test
     void repliesThatWaitForOneWitnessAreEachJudgedByTheirOwnLease() {
         long ended = cluster.leaseEndNanos;
         cluster.missedNanos = 60_000 * MS;

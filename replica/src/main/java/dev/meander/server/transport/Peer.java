@@ -16,6 +16,11 @@ final class Peer implements Quiescence.Peer {
     static final long NEVER = Long.MIN_VALUE / 2;
     private static final int LATENESS_MEMORY_TICKS = 100;
 
+    /** No network between a cluster's zones is so slow by itself. */
+    private static final long LATE_ROUND_TRIP_NANOS = 40_000_000;
+
+    private static final int BATCHES_PER_ROUND_TRIP = 3;
+
     final long node;
     private final TickIntervals intervals;
     private final Epochs epochs;
@@ -36,6 +41,9 @@ final class Peer implements Quiescence.Peer {
     boolean waiting;
     /** The batch goes on the next tick at the latest. */
     boolean dueOnTick;
+
+    /** A timer will send the batch. */
+    boolean paced;
 
     /** The start that was last heard, or 0. */
     long boot;
@@ -61,6 +69,7 @@ final class Peer implements Quiescence.Peer {
     private boolean changed;
 
     private long clockNanos;
+    private long roundTripNanos;
     private long sharedTick = NEVER;
     private long sharedSinceTick;
     private int lateTicks;
@@ -122,6 +131,16 @@ final class Peer implements Quiescence.Peer {
                 || ((batch != null || isShared(tick)) && nowNanos - sentNanos >= beatNanos - intervals.tickNanos() / 2);
     }
 
+    /**
+     * For how long the next batch should wait. What a batch costs is mostly its packet, so a server that is behind gets fewer
+     * and fuller ones, and sends such ones too.
+     */
+    long waitNanos(long nowNanos) {
+        return roundTripNanos < LATE_ROUND_TRIP_NANOS
+                ? 0
+                : sentNanos + Math.min(roundTripNanos / BATCHES_PER_ROUND_TRIP, intervals.tickNanos()) - nowNanos;
+    }
+
     /** Whether idle replicas may go on skipping ticks. Asking clears the news. */
     boolean takeCalm(long tick) {
         boolean calm = !epochs.takeChanged() && !changed && !isOverdue(tick);
@@ -166,7 +185,8 @@ final class Peer implements Quiescence.Peer {
         long beatNanos = intervals.beat() * intervals.tickNanos();
         // The two clocks differ in rate, so an echo that was held for long says little.
         if (echoNanos != 0 && heldNanos < 2 * beatNanos) {
-            lastSlowTick = nowNanos - echoNanos - heldNanos > beatNanos ? tick : NEVER;
+            roundTripNanos = nowNanos - echoNanos - heldNanos;
+            lastSlowTick = roundTripNanos > beatNanos ? tick : NEVER;
             firstSlowTick = firstSlowTick == NEVER ? lastSlowTick : Math.min(firstSlowTick, lastSlowTick);
         }
     }

@@ -320,11 +320,25 @@ public final class Peers {
     }
 
     public void flush() {
+        long nowNanos = waiting.isEmpty() ? 0 : services.loop().nanos();
         for (Peer peer : waiting) {
             peer.waiting = false;
-            transmit(peer);
+            long waitNanos = peer.waitNanos(nowNanos);
+            if (waitNanos <= 0) {
+                transmit(peer);
+            } else if (!peer.paced) {
+                peer.paced = true;
+                services.loop().schedule(waitNanos, () -> endWait(peer));
+            }
         }
         waiting.clear();
+    }
+
+    private void endWait(Peer peer) {
+        peer.paced = false;
+        if (peer.batch != null) {
+            batch(peer, Urgency.ROUND);
+        }
     }
 
     /** Sends what is due, and a sign of life where nothing else has gone. Returns whether idle replicas may rest. */

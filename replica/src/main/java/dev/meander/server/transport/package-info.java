@@ -19,6 +19,9 @@
  *       ranges that it leads, and gets no leases. Of servers that share a range, only one does so at a time.
  *   <li><b>A server's packets all come late.</b> It is a straggler too, once its round trips to all peers keep taking
  *       over 0.3 s.
+ *   <li><b>A server is behind, and its ranges cannot do without it,</b> as when a zone is away. Once round trips take 40 ms,
+ *       the two servers send each other three batches in each, however much they have to say. Otherwise its queue of packets
+ *       grows until no election ends in time, and each failed election adds to it.
  *   <li><b>One link is broken, and both servers run.</b> The caller pings the other server through third ones. If one
  *       of those gets an answer, it passes the calls on until the direct link works again ({@code Detour},
  *       {@code Relay}). Homes do so on their way to the ground, and servers for their reports to the control range
