@@ -55,7 +55,13 @@ public final class Main {
                 "peak( \\d{1,6}){4}( (calm|cold|pause|machine|cut|zone|stadium|steps|past|timeline))+")) {
             int[] numbers =
                     Stream.of(args).skip(1).limit(4).mapToInt(Integer::parseInt).toArray();
-            Peak.run(numbers[0], numbers[1], numbers[2], numbers[3], List.of(args).subList(5, args.length), System.out);
+            Peak.run(
+                    numbers[0],
+                    numbers[1],
+                    numbers[2],
+                    numbers[3],
+                    List.of(args).subList(5, args.length),
+                    System.out);
         } else if (command.matches("layout \\d{1,6} \\d{1,12} \\d{1,3}")) {
             Scale.layOut(Integer.parseInt(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), System.out);
         } else if (command.matches("grow( \\d{1,6}){2} \\d{1,12} \\d{1,3}")) {

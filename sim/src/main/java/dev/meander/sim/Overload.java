@@ -229,7 +229,10 @@ final class Overload {
             }
             out.println("  " + second.messages);
         }
-        Multisets.copyHighestCountFirst(Second.sum(Lists.transform(timeline, Played::calls)).errors()).entrySet().stream()
+        Multisets.copyHighestCountFirst(
+                        Second.sum(Lists.transform(timeline, Played::calls)).errors())
+                .entrySet()
+                .stream()
                 .limit(5)
                 .forEach(error -> out.println(error.getCount() + " times: " + error.getElement()));
     }

@@ -124,7 +124,8 @@ final class Peak {
         importer.write(items, _ -> {});
         cluster.await("the items", 60, () -> importer.running() == 0);
         replaceClients(clients);
-        List<CompletableFuture<Void>> maps = Lists.newArrayList(Lists.transform(cluster.clients, client -> client.client.ready()));
+        List<CompletableFuture<Void>> maps =
+                Lists.newArrayList(Lists.transform(cluster.clients, client -> client.client.ready()));
         cluster.await("the clients' maps", 10, () -> maps.stream().allMatch(CompletableFuture::isDone));
         cluster.network.setWeather(new SimNetwork.Weather(MILLIS, 0, 0));
         cluster.network.setWeight(this::weight);
@@ -139,26 +140,32 @@ final class Peak {
 
     private Settings settings() {
         return new Settings(Map.of(
-                Setting.MERGE_MS.key, Long.toString(Setting.MERGE_MS.max),
-                Setting.RANGE_MAX_ITEMS.key, "10000",
-                Setting.THREADS.key, "3",
+                Setting.MERGE_MS.key,
+                Long.toString(Setting.MERGE_MS.max),
+                Setting.RANGE_MAX_ITEMS.key,
+                "10000",
+                Setting.THREADS.key,
+                "3",
                 Setting.RANGE_HOT_WRITES.key,
-                        Long.toString(new Settings(Map.of()).get(Setting.RANGE_HOT_WRITES) / thinning)));
+                Long.toString(new Settings(Map.of()).get(Setting.RANGE_HOT_WRITES) / thinning)));
     }
 
     /** A search, with its answer's packets, costs three times as much as its witness's ping. */
     private Weight weight(Message message) {
-        // A home probes the ground when a write wants it, but only so often, so this lies between a cost by the call and by the second.
+        // A home probes the ground when a write wants it, but only so often, so this lies between a cost by the call
+        // and by the second.
         Weight probe = new Weight(0.5 * Math.sqrt(thinning), 1);
         return switch (message.getBodyCase()) {
             case PING -> new Weight(0.5 * thinning, thinning);
             case STEP -> ChangeRecords.isEmpty(message.getStep()) ? probe : new Weight(thinning, thinning);
 
             case QUERY, QUERY_REPLY -> new Weight(1.5 * thinning, thinning);
-            case PEER -> new Weight(message.getPeer().getFrame().isEmpty() ? 1 : thinning, isOfServers(message) ? 1 : thinning);
+            case PEER ->
+                new Weight(message.getPeer().getFrame().isEmpty() ? 1 : thinning, isOfServers(message) ? 1 : thinning);
             case MAP_REPLY -> {
                 MapReply map = message.getMapReply();
-                double routes = (double) map.getRangesCount() / Math.max(1, map.getRangesCount() + map.getServersCount());
+                double routes =
+                        (double) map.getRangesCount() / Math.max(1, map.getRangesCount() + map.getServersCount());
                 yield new Weight(1, 1 + routes * (thinning - 1));
             }
             case CONTROL -> new Weight(1, thinning);
@@ -180,7 +187,8 @@ final class Peak {
         cluster.clients.forEach(client -> cluster.network.kill(client.loop, false));
         cluster.clients.clear();
         for (int i = 0; i < count; i++) {
-            rent(cluster.addClient(options -> options).computer, i).call(Math.min(1, (double) CALLS_PER_CLIENT * count / peak / thinning));
+            rent(cluster.addClient(options -> options).computer, i)
+                    .call(Math.min(1, (double) CALLS_PER_CLIENT * count / peak / thinning));
         }
     }
 
@@ -303,7 +311,9 @@ final class Peak {
         }
         MessageCounts counts = new MessageCounts(cluster);
         List<Supplier<String>> meters = Stream.<Function<Computer, Processor>>of(
-                        computer -> computer.processor, computer -> computer.queryProcessor, computer -> computer.tunnel)
+                        computer -> computer.processor,
+                        computer -> computer.queryProcessor,
+                        computer -> computer.tunnel)
                 .map(this::meter)
                 .toList();
         Map<String, Long> before = counters();
@@ -311,7 +321,8 @@ final class Peak {
         String state = "%s %s %s"
                 .formatted(
                         Lists.transform(meters, Supplier::get),
-                        Maps.transformEntries(counters(), (name, now) -> now - before.getOrDefault(name, 0L)).values(),
+                        Maps.transformEntries(counters(), (name, now) -> now - before.getOrDefault(name, 0L))
+                                .values(),
                         Maps.transformValues(counts.finish(), LongSummaryStatistics::getCount));
         timeline.add(() -> "%-15s %6d %5d %6d %5d  %s"
                 .formatted(
@@ -326,7 +337,8 @@ final class Peak {
 
     private Map<String, Long> counters() {
         Map<String, Long> sums = new TreeMap<>();
-        COUNTERS.forEach(name -> sums.put(name, cluster.total(name) + world.counts().getOrDefault(name, 0L)));
+        COUNTERS.forEach(
+                name -> sums.put(name, cluster.total(name) + world.counts().getOrDefault(name, 0L)));
         return sums;
     }
 
@@ -358,7 +370,8 @@ final class Peak {
                     + COUNTERS + "; messages");
             timeline.forEach(line -> lines.add(line.get()));
         }
-        List<Second> all = played.stream().flatMap(phase -> phase.seconds.stream()).toList();
+        List<Second> all =
+                played.stream().flatMap(phase -> phase.seconds.stream()).toList();
         Multisets.copyHighestCountFirst(Second.sum(all).errors()).entrySet().stream()
                 .limit(8)
                 .forEach(error -> lines.add("    " + error.getCount() + " times: " + error.getElement()));

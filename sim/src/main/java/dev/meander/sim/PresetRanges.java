@@ -49,16 +49,20 @@ final class PresetRanges {
                 cluster,
                 ranges,
                 towns,
-                (items, _) ->
-                        starts(items.stream().map(item -> item.name().stored().homeKey()), RANGES_PER_HOME * ITEMS_PER_RANGE));
+                (items, _) -> starts(
+                        items.stream().map(item -> item.name().stored().homeKey()), RANGES_PER_HOME * ITEMS_PER_RANGE));
     }
 
     /** Likewise, with one equal home for each server that holds items, which the planner leaves as it is. */
     static List<Edit> restartWithEqualHomes(SimCluster cluster, int ranges, List<Town> towns) {
         long first = Key.FIRST_HOME.cell();
-        return restartWith(cluster, ranges, towns, (_, servers) -> IntStream.range(0, servers)
-                .mapToObj(i -> new Key(first + (Key.CONTROL.cell() - first) / servers * i, 0))
-                .toList());
+        return restartWith(
+                cluster,
+                ranges,
+                towns,
+                (_, servers) -> IntStream.range(0, servers)
+                        .mapToObj(i -> new Key(first + (Key.CONTROL.cell() - first) / servers * i, 0))
+                        .toList());
     }
 
     private static List<Edit> restartWith(
@@ -92,7 +96,7 @@ final class PresetRanges {
                 cluster,
                 homes,
                 zones,
-homeStarts.apply(items, zones.stream().mapToInt(List::size).sum()));
+                homeStarts.apply(items, zones.stream().mapToInt(List::size).sum()));
         cluster.world.forgetTheDead();
         cluster.machines.forEach(Machine::start);
         return items;

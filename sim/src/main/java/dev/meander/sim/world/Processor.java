@@ -61,7 +61,9 @@ public final class Processor {
     }
 
     void charge(SimNetwork.Weight weight, int bytes, boolean shared) {
-        spend((long) (markup * (weight.messages() * messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1) + weight.bytes() * bytes * byteNanos)));
+        spend((long) (markup
+                * (weight.messages() * messageNanos / (shared ? SHARED_PRICE_DIVISOR : 1)
+                        + weight.bytes() * bytes * byteNanos)));
     }
 
     void chargeLog(int bytes) {
